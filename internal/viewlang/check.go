@@ -64,7 +64,7 @@ func (d *Definition) Refuse(cause error) {
 
 func (c *checker) checkDefinition(inputs map[string]*Schema) *Schema {
 	d := c.definition
-	d.references, d.refusal, d.readBoundaries, d.copiedBoundaries = nil, nil, 0, 0
+	d.references, d.optionalMembers, d.refusal, d.readBoundaries, d.copiedBoundaries = nil, nil, nil, 0, 0
 	output := &Schema{partType: textType}
 	for i, name := range d.rowNames {
 		input := cmp.Or(inputs[d.getTable(i)], uncheckedSchema)
@@ -95,7 +95,7 @@ func (c *checker) checkDefinition(inputs map[string]*Schema) *Schema {
 	if c.checkOutputKey(); output.partType != uncheckedType {
 		output.key = d.key.layout
 	}
-	d.isConcatenation = d.canConcatenate()
+	d.isConcatenation, d.ComputedMembers = d.canConcatenate(), d.NewMemberPresence()
 	return output
 }
 

@@ -91,6 +91,7 @@ func TestKeyPartsHaveTypesOfTheirColumns(t *testing.T) {
 			`[len(code), code[1], 'x' + code, keyText(code), id + 1]`:          `[3,":","xa:b","a%3Ab",11]`,
 			`[string(rate), at[11:16], id + '-', sum([id, rate])]`:             `["7.50","18:00","10-",17.5]`,
 			`[id, code, {f: flag}, flag ? code : 'none', max(id, '9')]`:        `["10","a%3Ab",{"f":"t"},"a%3Ab","10"]`,
+			`[!flag ? code : 'x:y', !flag ? rate : '7']`:                       `["x%3Ay","7.00"]`,
 			`[row.absent ?? id, flag ? code : row.name, flag ? id : 'none']`:   `[10,"a:b","10"]`,
 
 			`id == 'ten'`: `mistake: "ten" is not a number`, `id == code`: "mistake: integer cannot be compared with text",
@@ -167,7 +168,7 @@ func TestPatternIsAlignedWithKeysOfItsTable(t *testing.T) {
 		{"t:{<integer>}:<date>", "t:{8}:<day>", "t:{7}:2027-01-09", "day", ""},
 		{"t:(<text>)", "t:(<name>)", "t:(Milk (1 l))", "name", `"Milk (1 l)"`},
 		{"t:<text>:<integer>", "t:x<code>:<id>", "t:xa%3Ab:1", "code + ''", `"a:b"`},
-		{"t:<numeric(4,2)>:<integer>", "t:19:<id>", "t:19.00:1", "id", "mistake: t:<numeric>:<integer>"},
+		{"t:<numeric(4,2)>:<integer>", "t:19:<id>", "t:19.00:1", "id", "mistake: t:<k0 numeric>:<k1 integer>"},
 		{"t:<integer>:<integer>", "t:{<a>}:<b>", "t:1:2", "a", "mistake: does not fit"},
 	} {
 		outcomes := map[string]string{test.source: test.expected}
@@ -272,4 +273,19 @@ func TestTypeTextChangesOnlyWithTypesThatViewUses(t *testing.T) {
 	require.NotEqual(t, original, getTypeText("t:<integer>", "a text"))
 	require.NotEqual(t, original, getTypeText("t:<text>", "a integer"))
 	require.Equal(t, getTypeText("t:<text>", "a text"), getTypeText("t:<character varying(9)>", "a character varying"))
+}
+
+func TestCheckKeyAcceptsOnlyKeysThatRowsCanHave(t *testing.T) {
+	schema := buildSchema("t:{<smallint>}:<text>:<numeric>")
+	for key, isValid := range map[string]bool{
+		"t:{7}:a%3Ab:1.50": true, "t:{-7}::NaN": true,
+		"t:7:a:1": false, "t:{07}:a:1": false, "t:{1.5}:a:1": false, "t:{40000}:a:1": false, "t:{7}:5%:1": false, "t:{7}:a:+1": false,
+	} {
+		require.Equal(t, isValid, schema.CheckKey([]byte(key)) == nil, key)
+	}
+	for name := range sqlTypes {
+		schema := buildSchema("t:<" + name + ">:<character(9)>-<numeric(9,2)>")
+		require.NoError(t, schema.CheckKey([]byte(schema.FormatExampleKey(70_001))))
+		require.NotEqual(t, schema.FormatExampleKey(0), schema.FormatExampleKey(1))
+	}
 }

@@ -54,13 +54,17 @@ func (d *Definition) AppendRow(buffer, outputKey []byte, inputs []Input) (result
 	}
 	e := d.AcquireEvaluator()
 	defer d.ReleaseEvaluator(e)
-	convert := func(input Input) Input { return Input{Value: d.ConvertBaseValue(input.Value), Version: input.Version} }
+	convert := func(key []byte, input Input) Input {
+		value := d.ConvertBaseValue(input.Value)
+		d.ComputedMembers.RecordRow(key, value)
+		return Input{Value: value, Version: input.Version}
+	}
 	e.fromKey, _ = d.OutputMapping.AppendFromKey(e.fromKey[:0], outputKey)
-	result, _ = e.Evaluate(buffer, e.fromKey, convert(inputs[0]), func(joinIndex int, _ []byte) Input {
+	result, _ = e.Evaluate(buffer, e.fromKey, convert(e.fromKey, inputs[0]), func(joinIndex int, key []byte) Input {
 		if inputs[1+joinIndex].Version == 0 {
 			return Input{}
 		}
-		return convert(inputs[1+joinIndex])
+		return convert(key, inputs[1+joinIndex])
 	})
 	_, terms := Contribution(result[len(buffer):]).Split()
 	_, value := terms.ReadNext()

@@ -3,6 +3,7 @@ package viewlang
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -27,37 +28,39 @@ var declarableTypes = map[string]*valueType{
 
 // declaration is an entry of a view's `members`.
 type declaration struct {
-	field      yamlfile.Field
-	name       string
+	field yamlfile.Field
+	name  string
+	// path starts with the name of the row, and ends with name.
+	path       []string
 	isRequired bool
 	// declared is jsonType for a mapping, and has no members.
 	declared *valueType
 	members  []declaration
 }
 
-func (p *definitionParser) parseDeclaration(field yamlfile.Field, depth int) declaration {
-	name, isOptional := strings.CutPrefix(field.Name, optionalPrefix)
-	if !isOptional {
+// parseDeclaration takes the key of field in its mapping, or elementName for the element of an array.
+func (p *definitionParser) parseDeclaration(field yamlfile.Field, key string, parentPath []string) declaration {
+	name, isOptional := strings.CutPrefix(key, optionalPrefix)
+	if key == elementName {
+		name = anyMember
+	} else if !isOptional {
 		name = strings.TrimPrefix(name, requiredPrefix)
 	}
-	parsed := declaration{field: field, name: name, isRequired: !isOptional, declared: jsonType}
-	if field.Name == elementName {
-		parsed.name = anyMember
-	}
-	fmt.Fprintf(&p.canonical, "%q{", field.Name)
+	path := slices.Concat(parentPath, []string{name})
+	parsed := declaration{field: field, name: name, path: path, isRequired: !isOptional, declared: jsonType}
+	fmt.Fprintf(&p.canonical, "%q{", key)
 	defer p.canonical.WriteString("};")
 	switch {
 	case !field.Require().IsSet():
-	case depth > maxDeclarationDepth:
+	case len(path) > maxDeclarationDepth:
 		field.Fail("the declaration exceeds the limit of %d levels", maxDeclarationDepth)
 	case field.Node.Kind == yaml.MappingNode:
 		for _, entry := range field.ListEntries() {
-			parsed.members = append(parsed.members, p.parseDeclaration(entry, depth+1))
+			parsed.members = append(parsed.members, p.parseDeclaration(entry, entry.Name, path))
 		}
 	case field.Node.Kind == yaml.SequenceNode && len(field.Node.Content) == 1:
 		p.canonical.WriteString("array")
-		element := p.parseDeclaration(field.ListItems()[0], depth+1)
-		element.name = anyMember
+		element := p.parseDeclaration(field.ListItems()[0], elementName, path)
 		parsed.declared, parsed.members = newArrayType(jsonType), []declaration{element}
 	case declarableTypes[field.Node.Value] != nil:
 		p.canonical.WriteString(field.Node.Value)
@@ -104,6 +107,10 @@ func (c *checker) applyDeclaration(t *valueType, d declaration) *valueType {
 		case child.name != anyMember:
 			// A column is never missing, and SQL decides whether it can be null.
 			isRequired := child.isRequired && t.kind == kindJSON
+			if !child.isRequired && t.kind == kindJSON {
+				optional := optionalMember{table: c.definition.getTable(len(c.rows)), path: child.path}
+				c.definition.optionalMembers = append(c.definition.optionalMembers, optional)
+			}
 			members[child.name] = member{valueType: c.applyDeclaration(found.valueType, child), isRequired: isRequired}
 		case t.items != nil:
 			t.items = c.applyToItems(t, child)

@@ -92,10 +92,13 @@ type Definition struct {
 	ColumnTables []string
 	// ReadsViews says that an input is a view.
 	ReadsViews bool
+	// ComputedMembers records the inputs of AppendRow.
+	ComputedMembers *MemberPresence
 
 	// rowNames holds the name of the `from` row, and then that of each join.
-	rowNames     []string
-	declarations map[string]declaration
+	rowNames        []string
+	declarations    map[string]declaration
+	optionalMembers []optionalMember
 	// references are those of all expressions, without duplicates.
 	references []reference
 	// refusal is the argument of Refuse.

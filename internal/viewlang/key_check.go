@@ -1,6 +1,7 @@
 package viewlang
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -82,6 +83,7 @@ func (c *checker) checkOutputKey() {
 		if partTypes[i] = source.getKeyPartType(); d.OutputMapping != nil {
 			partTypes[i].keyColumn = source.keyColumn
 		}
+		partTypes[i].partName = cmp.Or(source.partName, value.source)
 		_, isKeyPart := value.getKeyPart()
 		hasOtherSpellings := source.paddedLength > 0 || source.kind == kindScalar && source.isDeclared
 		d.key.parts[i] = keyPart{values: key.values[i : i+1], isVerbatim: isKeyPart || !hasOtherSpellings}

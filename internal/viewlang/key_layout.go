@@ -33,7 +33,7 @@ func newKeyLayout(literals []string, parts []*valueType) *keyLayout {
 func (l *keyLayout) String() string {
 	var text strings.Builder
 	for i, part := range l.parts {
-		fmt.Fprintf(&text, "%s<%s>", l.literals[i], part)
+		fmt.Fprintf(&text, "%s<%s %s>", l.literals[i], part.partName, part)
 	}
 	return text.String() + l.literals[len(l.parts)]
 }

@@ -48,7 +48,7 @@ func Parse(field yamlfile.Field) *Definition {
 	members := fields["members"].GetMapping(p.definition.rowNames...)
 	for _, name := range p.definition.rowNames {
 		if members[name].Node != nil {
-			p.definition.declarations[name] = p.parseDeclaration(members[name], 0)
+			p.definition.declarations[name] = p.parseDeclaration(members[name], name, nil)
 		}
 	}
 	p.definition.collation = p.parseCollation(fields["collate"])

@@ -59,7 +59,7 @@ func NewTableSchema(table Table) *Schema {
 	var parts []*valueType
 	for i, column := range table.KeyColumns {
 		part := column.buildTextType()
-		part.keyColumn = strconv.Quote(table.From) + column.Name
+		part.partName, part.keyColumn = column.Name, strconv.Quote(table.From)+column.Name
 		if escape := keyformat.FindMappingFormat(table.KeyLiterals, i); part.canContain(byte(escape)) {
 			part.escape = escape
 		}

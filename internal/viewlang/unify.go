@@ -2,6 +2,7 @@ package viewlang
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -16,8 +17,10 @@ func unifyTypes(types ...*valueType) (*valueType, []converter) {
 	}
 	if anchor.encoding != (encoding{}) && !slices.ContainsFunc(types, anchor.differsInEncoding) {
 		common := anchor.clone()
-		for _, t := range types {
-			common.keyColumn, common.collation = "", cmp.Or(common.collation, t.collation)
+		for i, t := range types {
+			if common.keyColumn, common.collation = "", cmp.Or(common.collation, t.collation); t.kind == kindLiteral {
+				converters[i] = newStringConverter(anchor.encodeLiteral)
+			}
 		}
 		return common, converters
 	}
@@ -48,11 +51,24 @@ func (t *valueType) differsInEncoding(other *valueType) bool {
 		return false
 	case kindLiteral:
 		return t.kind == kindOpaque || slices.ContainsFunc(other.literals, func(text string) bool {
-			return string(t.escape.EncodeSuffix([]byte(text), 0)) != text || !t.isText() && !t.isEncodedValue(text)
+			_, err := t.encodeLiteral(text)
+			return err != nil
 		})
 	default:
 		return !t.isSameType(other) || t.encoding != other.encoding
 	}
+}
+
+// encodeLiteral adds no padding, as SQL adds none.
+func (t *valueType) encodeLiteral(text string) (any, error) {
+	if t.isText() {
+		return string(t.escape.EncodeSuffix([]byte(text), 0)), nil
+	}
+	encoded, isValid := t.encodeSuffix([]byte(text), 0)
+	if !isValid {
+		return nil, fmt.Errorf("%.40q is not a value of the type %s", text, t)
+	}
+	return string(encoded), nil
 }
 
 func (t *valueType) isSameType(other *valueType) bool {

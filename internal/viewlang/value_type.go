@@ -56,6 +56,8 @@ type valueType struct {
 	collation string
 	// keyColumn identifies the SQL column in a key that still identifies its SQL row.
 	keyColumn string
+	// partName is the column or the placeholder of a key part.
+	partName string
 	// isDeclared says that only a declaration vouches for the value, so it must be checked and can have any spelling.
 	isDeclared bool
 	// isWholeText says that the value is a whole row that is text, even where it is valid JSON.

@@ -67,6 +67,8 @@ type Report struct {
 	CannotCommit bool              `json:"cannot_commit"`
 	// Views are a view builder's, by name.
 	Views map[string]View `json:"views"`
+	// OptionalMembers says, by view and by JSON member, whether an input row of a builder or a cache has had it.
+	OptionalMembers map[string]map[string]bool `json:"optional_members"`
 	// TableProblems are a PostgreSQL connector's.
 	TableProblems []TableProblem `json:"table_problems"`
 }

@@ -129,6 +129,7 @@ func (d *dataset) servePreviousRows(rows *dataflow.Snapshot, appliedIndex freshn
 // recordSize requires writeMutex.
 func (d *dataset) recordSize() {
 	d.metrics.failedRowCount.Store(int64(d.pipeline.GetFailureCount()))
+	d.metrics.memberPresence.Store(d.pipeline.GetMemberPresence())
 	if memoryBytes := int64(d.pipeline.GetMemoryBytes()); d.metrics.servingBytes.Swap(memoryBytes) < memoryBytes {
 		_ = d.checkMemory() // Between transactions, a stopped view has nothing to abandon.
 	}

@@ -32,6 +32,7 @@ type viewMetrics struct {
 	// lastRowError is only a reason, because any credential may read the status.
 	lastRowError   atomic.Pointer[viewlang.Reason]
 	failedRowCount atomic.Int64
+	memberPresence atomic.Pointer[viewlang.MemberPresence]
 	// loadingBytes is the memory of a backfill or a recovery in progress.
 	servingBytes, loadingBytes atomic.Int64
 }

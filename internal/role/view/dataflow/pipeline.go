@@ -104,9 +104,11 @@ type Pipeline struct {
 	appliedChangeCount int
 	// scopeChanges and pendingStatuses belong to the transaction after appliedIndex. If there is a scopeChange,
 	// appliedMinVersion is the minVersion before it.
-	scopeChanges      []scopeChange
-	appliedMinVersion freshness.CommitIndex
-	pendingStatuses   []change.Change
+	scopeChanges       []scopeChange
+	appliedMinVersion  freshness.CommitIndex
+	pendingStatuses    []change.Change
+	memberPresence     *viewlang.MemberPresence
+	hasPresenceChanged bool
 	// prefetcher belongs to writes.
 	prefetcher prefetcher
 	// isLoading discards the Result. isRestoring says that the input is state, already evaluated once.
@@ -116,7 +118,7 @@ type Pipeline struct {
 // New returns an empty Pipeline. Fill it with LoadRows or LoadState, and then call FinishLoad.
 func New(options Options) *Pipeline {
 	options.ChunkLength = cmp.Or(options.ChunkLength, defaultChunkLength)
-	p := &Pipeline{Options: options}
+	p := &Pipeline{Options: options, memberPresence: options.View.NewMemberPresence()}
 	var isNeeded func(outputKey []byte) bool
 	if options.Slots != keyspace.AllSlots {
 		isNeeded = func(outputKey []byte) bool { return options.Slots.Contains(keyspace.ComputeSlot(outputKey)) }
@@ -184,7 +186,7 @@ func (p *Pipeline) FinishLoad() {
 		s.applyChunk()
 		s.finishTransaction()
 	}
-	p.isLoading, p.scopeChanges = false, nil
+	p.isLoading, p.hasPresenceChanged, p.scopeChanges = false, false, nil
 }
 
 // GetError returns the error of CheckProgress that has abandoned the Pipeline, or nil.
@@ -223,12 +225,17 @@ func (p *Pipeline) applyBatch(changes []change.Change, isState bool) Result {
 		p.routeChange(input)
 	}
 	p.applyPending(index)
+	p.saveMemberPresence(index)
 	return p.result
 }
 
 func (p *Pipeline) routeChange(input change.Change) {
 	if isStatusKey(input.Key) {
 		p.pendingStatuses = append(p.pendingStatuses, input)
+		return
+	}
+	if p.isRestoring && string(input.Key) == memberPresenceKey {
+		p.memberPresence.MergeStates(input.Value)
 		return
 	}
 	for _, s := range p.stages {

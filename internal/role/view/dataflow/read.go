@@ -94,11 +94,14 @@ func (t *stageTables) convertRow(buffer *[]byte, row rowtable.Row) (outputKey, v
 }
 
 // Snapshot is a Pipeline's content between two transactions. It may be read during later writes.
-type Snapshot struct{ stages []stageTables }
+type Snapshot struct {
+	stages       []stageTables
+	memberStates []byte
+}
 
 // TakeSnapshot takes constant time. It counts as a write.
 func (p *Pipeline) TakeSnapshot() *Snapshot {
-	snapshot := &Snapshot{}
+	snapshot := &Snapshot{memberStates: p.memberPresence.EncodeStates()}
 	for _, s := range p.stages {
 		snapshot.stages = append(snapshot.stages, s.cloneTables())
 	}
@@ -117,6 +120,9 @@ func (t *stageTables) cloneTables() stageTables {
 // ListState yields the input of LoadState.
 func (s *Snapshot) ListState() iter.Seq[change.Change] {
 	return func(yield func(change.Change) bool) {
+		if len(s.memberStates) > 0 && !yield(encodeMemberPresence(s.stages[0].minVersion, s.memberStates)) {
+			return
+		}
 		for _, tables := range s.stages {
 			for _, status := range tables.tableStatuses {
 				if !yield(status) {

@@ -99,6 +99,9 @@ func (s *stage) receiveChange(input change.Change) {
 	if input.Kind == change.KindSet && s.readsBaseTable(input.Key) {
 		input.Value = s.view.ConvertBaseValue(input.Value)
 	}
+	if input.Kind == change.KindSet && s.consumer == nil && s.pipeline.memberPresence.RecordRow(input.Key, input.Value) {
+		s.pipeline.hasPresenceChanged = true
+	}
 	if input.Kind == change.KindSet && len(s.view.Joins) == 0 {
 		extended, rowError := s.evaluator.Evaluate(s.scratch, input.Key, viewlang.Input{Value: input.Value, Version: input.Index}, nil)
 		s.reportError(input.Key, rowError)
