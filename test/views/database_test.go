@@ -121,7 +121,7 @@ func (d *database) buildView(view *config.View) (built builtView) {
 			}
 		}
 	}
-	for _, slots := range []keyspace.SlotRange{{First: 0, Last: middle - 1}, {First: middle, Last: keyspace.AllSlots.Last}} {
+	for _, slots := range []keyspace.SlotRange{{End: middle}, {Start: middle, End: keyspace.SlotCount}} {
 		options := dataflow.Options{View: view, Slots: slots, Index: 1, ReportError: func([]byte, *viewlang.RowError) {}}
 		pipeline, filter := dataflow.New(options), options.BuildInputFilter()
 		pipeline.LoadRows(filter.AppendMatches(nil, batches[0], 0))

@@ -32,7 +32,7 @@ var (
 	caseCount = flag.Int("cases", 3*casesPerDatabase, "the number of cases of TestRandomViewsEqualSQL")
 	seed      = flag.Uint64("seed", 1, "the seed of TestRandomViewsEqualSQL")
 	// variableText matches what differs between two refusals with one cause.
-	variableText = regexp.MustCompile(`"(\\.|[^"\\])*"|<[^<>]*>| at column \d+|view[ =]\w+|\b(fact|lookup|required|nullable)_\w+`)
+	variableText = regexp.MustCompile(`"(\\.|[^"\\])*"|<[^<>]*>|(,| at) column \d+|view[ =]\w+|\b(fact|lookup|required|nullable)_\w+`)
 )
 
 type outcome int

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
 // The states of a table. A load ends by itself, and a blocked table needs an operator.
