@@ -90,7 +90,11 @@ func TestBaseValueIsFailureOnlyOnPostgres(t *testing.T) {
 		paths: `{"price":1,"price_version":2,"stock":"\u0000` + "\xff" + `row_failed\u0000the row is too large","stock_version":2}`,
 		paths + `postgres: {tables: [{from: shop.prices, key: "price:id"}, {from: shop.stocks, key: "stock:id"}]}`: baseFailure,
 	} {
-		h := newHarness(viewtest.ParseConfig(t, content).FindTable([]byte("card")).View, keyspace.AllSlots)
+		configuration := viewtest.ParseConfig(t, content)
+		if configuration.Postgres != nil {
+			configuration = parseWithColumns(t, map[string]string{"id": "text"}, content)
+		}
+		h := newHarness(configuration.FindTable([]byte("card")).View, keyspace.AllSlots)
 		h.writeRows(t, 2, "price:a", "1", "stock:a", baseFailure)
 		require.Equal(t, expected, h.readRow("card:a"))
 		actual, found := h.View.AppendRow(nil, []byte("card:a"), []viewlang.Input{{Value: []byte("1"), Version: 2}, {Value: []byte(baseFailure), Version: 2}})
@@ -104,15 +108,17 @@ func TestMissingColumnFailsOnlyTheViewsThatReadIt(t *testing.T) {
 paths: {all: {tables: [price, product, selected, filtered, grouped, joined, above, nested, counted], budget: 2s, policy: refuse}}
 postgres: {tables: [{from: prices, key: "price:id"%s}, {from: products, key: "product:id"}]}
 views:
-  selected: {from: "price:<id>", key: "selected:<id>", select: {cents: row.cents}}
+  selected: {from: "price:<id>", key: "selected:<id>", select: {cents: row.cents}, members: {row: {optional cents: any}}}
   filtered: {from: "price:<id>", key: "filtered:<id>", where: row.cents == 1}
   grouped:  {from: "price:<id>", key: "grouped:<row.cents>", aggregate: {n: count()}}
   joined:   {from: "product:<id>", join: {price: "price:<row.price>"}, key: "joined:<id>", select: price.cents}
   above:    {from: "selected:<id>", key: "above:<row.cents>", aggregate: {n: count()}}
-  nested:   {from: "price:<id>", key: "nested:<id>", select: {absent: row.details.absent, note: row.note.absent}}
+  nested:   {from: "price:<id>", key: "nested:<id>", select: {absent: row.details.absent, note: row.note.absent},
+    members: {row: {details: {optional absent: any}, note: {absent: any}}}}
   counted:  {from: "price:<id>", key: "counted:<id>", aggregate: {n: count()}}
 `
-	configuration := viewtest.ParseConfig(t, fmt.Sprintf(content, ""))
+	columns := map[string]string{"id": "integer", "cents": "integer", "price": "integer", "details": "json", "note": "json"}
+	configuration := parseWithColumns(t, columns, fmt.Sprintf(content, ""))
 	for name, isAffected := range map[string]bool{"selected": true, "filtered": true, "grouped": true, "joined": true, "above": true, "nested": false, "counted": false} {
 		h, key := newHarness(configuration.FindTable([]byte(name)).View, keyspace.AllSlots), name+":1"
 		h.writeRows(t, 2, "price:1", `{"cents":1,"details":{},"note":null}`, "product:1", `{"price":1}`)
@@ -128,7 +134,7 @@ views:
 		require.Equal(t, expected, h.readRow(key))
 	}
 
-	overDocuments := viewtest.ParseConfig(t, fmt.Sprintf(content, ", value: document")).FindTable([]byte("selected")).View
+	overDocuments := parseWithColumns(t, columns, fmt.Sprintf(content, ", value: details")).FindTable([]byte("selected")).View
 	overColumns, inputs := configuration.FindTable([]byte("selected")).View, []viewlang.Input{{Value: []byte("{}"), Version: 2}}
 	require.NotEqual(t, overColumns.Fingerprint, overDocuments.Fingerprint)
 	actual, _ := overDocuments.AppendRow(nil, []byte("selected:1"), inputs)
