@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -67,7 +68,13 @@ type configCheckCommand struct {
 }
 
 func (c *configCheckCommand) Run() error {
-	cfg, err := config.Load(c.File)
+	cfg, err := config.LoadStored(c.File)
+	if err == nil {
+		for _, migration := range cfg.ListMigrations() {
+			fmt.Printf("# %s\n%s\n", migration.Summary, migration.YAML)
+		}
+		err = cfg.GetStrictError()
+	}
 	if c.Topology == "" && err == nil {
 		return printConfig(cfg)
 	} else if c.Topology == "" {
@@ -100,6 +107,9 @@ func printConfig(cfg *config.Config) error {
 	printLine("cache.max_memory\t%s", humanize.IBytes(uint64(cfg.Cache.MaxMemory)))
 	printLine("cache.delivery_reserve\t%s", yamlfile.FormatDuration(cfg.Cache.DeliveryReserve))
 	printLine("storage.cache_memory\t%s", humanize.IBytes(uint64(cfg.Storage.CacheMemory)))
+	if slices.ContainsFunc(cfg.Tables, func(t *config.Table) bool { return t.View != nil && t.View.AwaitsColumns }) {
+		printLine("\nThe types in the views are not checked; `freshpath postgres check` does that.")
+	}
 	return table.Flush()
 }
 

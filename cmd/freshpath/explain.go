@@ -49,6 +49,9 @@ func (c *explainCommand) Run(ctx context.Context) error {
 		return err
 	}
 	table, err := configuration.ResolveKey([]byte(c.Key))
+	if err == nil {
+		err = table.CheckKey([]byte(c.Key))
+	}
 	if err != nil {
 		return err
 	}

@@ -140,7 +140,7 @@ func (c *loadCommand) findTarget(ctx context.Context) (target workload.Target, c
 		target.SourceAddresses = c.SourceAddress
 	}
 	if c.Config != "" || len(target.SourceAddresses) == 0 {
-		cfg, err = config.Load(c.Config)
+		cfg, err = config.LoadStored(c.Config)
 		return target, cfg, err
 	}
 	document, err := fleet.FetchDocument(ctx, target.SourceAddresses)

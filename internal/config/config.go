@@ -66,6 +66,20 @@ type Table struct {
 	AffectedPaths []*Path
 	// ExposedPaths are Path and, for a view, the paths of all its inputs, direct or not.
 	ExposedPaths []*Path
+	// hasMappedKeys says that the source is PostgreSQL.
+	hasMappedKeys bool
+}
+
+// CheckKey returns an error that wraps ErrInvalidKey if no SQL row can give t a row with key. On the embedded source
+// it accepts every key.
+func (t *Table) CheckKey(key []byte) error {
+	if !t.hasMappedKeys || t.Schema == nil {
+		return nil
+	}
+	if err := t.Schema.CheckKey(key); err != nil {
+		return fmt.Errorf("%w: no mapping produces key=%.80q: %w", ErrInvalidKey, key, err)
+	}
+	return nil
 }
 
 // Escalation limits the load that the read path puts on the source, across the whole cluster.

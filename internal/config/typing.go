@@ -61,3 +61,30 @@ func (c *Config) HasView(view *View) bool {
 	table := c.FindTable([]byte(view.Name))
 	return table != nil && table.View != nil && table.View.Fingerprint == view.Fingerprint
 }
+
+// Migration describes what becomes of a view if it was written for a release without types.
+type Migration struct {
+	View string
+	// Summary is one line, and YAML is empty or the entry of `views` to paste.
+	Summary, YAML string
+}
+
+// ListMigrations returns one for each view of c that would change, or would need a manual edit.
+func (c *Config) ListMigrations() (migrations []Migration) {
+	for i, table := range c.Recompile(Typing{Tables: c.Typing.Tables, UntypedViews: []string{AllViews}}).Tables {
+		if table.View == nil {
+			continue
+		}
+		summary := fmt.Sprintf("if view %s was written for cd0fa5f or earlier, an upgraded cluster ", table.Name)
+		switch mistakes := table.View.Mistakes; {
+		case len(mistakes) > 0 && (table.View.MigratedYAML != "" || len(c.Tables[i].View.Mistakes) == 0):
+			summary += fmt.Sprintf("refuses it until this is repaired: %v", mistakes[0])
+		case table.View.MigratedYAML != "":
+			summary += "runs it as follows; paste that into the file"
+		default:
+			continue
+		}
+		migrations = append(migrations, Migration{View: table.Name, Summary: summary, YAML: table.View.MigratedYAML})
+	}
+	return migrations
+}

@@ -13,6 +13,7 @@ import (
 // buildBaseSchemas sets the Schema of each base table.
 func (b *builder) buildBaseSchemas() {
 	for _, table := range b.config.Tables {
+		table.hasMappedKeys = b.config.Postgres != nil
 		switch recorded, isRecorded := b.config.Typing.Tables[table.Name]; {
 		case table.View != nil:
 		case b.config.Postgres == nil:

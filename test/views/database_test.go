@@ -54,6 +54,9 @@ func loadDatabase(t *testing.T, server *pgtest.Server, mappings map[string]strin
 	d.tables = inspected.Config.Typing.Tables
 	for table, shape := range inspected.Shapes {
 		d.rows[table] = d.readRows(shape)
+		for key := range d.rows[table] {
+			require.NoError(t, inspected.Config.FindTable([]byte(table)).CheckKey([]byte(key)))
+		}
 	}
 	d.queryTexts("SET search_path = public")
 	return d
@@ -95,14 +98,14 @@ func (d *database) formatConfig(tables []string, views map[string]string) []byte
 }
 
 // compileView returns the view called v in text, which may have a Refusal.
-func (d *database) compileView(text []byte, isUntyped bool) *config.View {
+func (d *database) compileView(text []byte, isUntyped bool) *config.Table {
 	typing := config.Typing{Tables: d.tables}
 	if isUntyped {
 		typing.UntypedViews = []string{config.AllViews}
 	}
 	cfg, err := config.ParseTyped("test.yaml", text, typing)
 	require.NoError(d.t, err, "%s", text)
-	return cfg.FindTable([]byte("v")).View
+	return cfg.FindTable([]byte("v"))
 }
 
 // builtView is a view on two builders, each with half of the slots.

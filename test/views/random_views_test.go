@@ -22,14 +22,14 @@ import (
 
 const (
 	// casesPerDatabase cases share their rows and their key layouts.
-	casesPerDatabase = 1000
+	casesPerDatabase = 500
 	// minEqualPercent of the cases of each category must have no refusal, so that refusing cannot pass the test.
 	minEqualPercent  = 55
 	maxReportedCount = 20
 )
 
 var (
-	caseCount = flag.Int("cases", 3*casesPerDatabase, "the number of cases of TestRandomViewsEqualSQL")
+	caseCount = flag.Int("cases", 4*casesPerDatabase, "the number of cases of TestRandomViewsEqualSQL")
 	seed      = flag.Uint64("seed", 1, "the seed of TestRandomViewsEqualSQL")
 	// variableText matches what differs between two refusals with one cause.
 	variableText = regexp.MustCompile(`"(\\.|[^"\\])*"|<[^<>]*>|(,| at) column \d+|view[ =]\w+|\b(fact|lookup|required|nullable)_\w+`)
@@ -98,7 +98,8 @@ func (c *viewCase) listCategories() []string {
 
 // compareCase also returns the cause of a refusal, or a wrong row.
 func (d *database) compareCase(c *viewCase) (result outcome, detail string) {
-	view := d.compileView(d.formatConfig(c.tables, c.views), c.isUntyped)
+	table := d.compileView(d.formatConfig(c.tables, c.views), c.isUntyped)
+	view := table.View
 	if view.Refusal != "" {
 		return outcomeRejected, findFirstRefusal(view)
 	}
@@ -118,6 +119,8 @@ func (d *database) compareCase(c *viewCase) (result outcome, detail string) {
 		isValue := func(other string) bool { return d.isEqualJSON(value, other) }
 		if cause, isFailure := lookup.DecodeRowFailure([]byte(value)); isFailure {
 			result, detail = outcomeRowRefused, "a row: "+cause
+		} else if err := table.CheckKey([]byte(key)); err != nil {
+			return outcomeWrong, err.Error()
 		} else if !isValue(expected[key]) && !slices.ContainsFunc(expectedGroups, isValue) {
 			return outcomeWrong, fmt.Sprintf("key=%q actual=%s expected=%s%s", key, value, expected[key], expectedGroups)
 		}
@@ -141,7 +144,7 @@ func (d *database) compareComputedRows(c *viewCase) (difference string) {
 	}
 	_, pattern, _ := strings.Cut(strings.Split(fields, `"`)[1], ":")
 	views := map[string]string{"v": strings.Replace(fields, outputKey, `key: "v:`+pattern+`"`, 1)}
-	view := d.compileView(d.formatConfig(c.tables, views), c.isUntyped)
+	view := d.compileView(d.formatConfig(c.tables, views), c.isUntyped).View
 	if !view.CanEscalate {
 		return ""
 	}

@@ -112,9 +112,12 @@ func (g *viewGenerator) addCondition() {
 	g.selectForEachFact("id", condition.sql)
 }
 
-// addValue reads only fields, because a key part is output as the text that it has in the key.
+// addValue omits the values that are output in another spelling than that of to_jsonb: a key part keeps its text, and
+// so does a literal beside a type without a parser, or beside char(n).
 func (g *viewGenerator) addValue() {
-	g.names = slices.DeleteFunc(g.names, func(name operand) bool { return name.hasKeyPart })
+	g.names = slices.DeleteFunc(g.names, func(name operand) bool {
+		return name.hasKeyPart || slices.Contains([]string{"padded", "money", "interval", "inet", "bytea"}, name.column.family)
+	})
 	g.names = append(g.names, operand{text: "row.id", sql: "id", column: findColumnType("integer")})
 	value := g.generateValue(g.selectFamily(), 2)
 	g.addView("v", `key: "v:<id>", select: {result: %q}`, value.text)

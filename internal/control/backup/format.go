@@ -16,6 +16,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
@@ -39,8 +40,18 @@ type Header struct {
 	CreatedAt       time.Time `json:"created_at"`
 	// ConfigText is empty for a cluster with the default configuration.
 	ConfigText string `json:"config_text"`
+	// Typing is nil in the backup of a release whose views had no types.
+	Typing *config.Typing `json:"typing"`
 	// RevokedHashes are those of the first tokens of the node identity, if the cluster has revoked them.
 	RevokedHashes []string `json:"revoked_token_sha256,omitempty"`
+}
+
+// ListUntypedViews returns the config.Typing.UntypedViews of ConfigText.
+func (h *Header) ListUntypedViews() []string {
+	if h.Typing == nil {
+		return []string{config.AllViews}
+	}
+	return h.Typing.UntypedViews
 }
 
 // Writer writes a file.

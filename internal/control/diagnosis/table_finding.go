@@ -17,7 +17,10 @@ func (f *Fleet) diagnoseTables() (findings []Finding) {
 	for _, table := range f.Config.Tables {
 		if reported := f.diagnoseTableProblem(table.Name, members); reported != nil {
 			findings = append(findings, reported...)
-		} else if table.View != nil {
+		} else if view := table.View; view != nil && view.Refusal != "" && !view.AwaitsColumns {
+			detail := table.Name + ": " + view.Refusal
+			findings = append(findings, Finding{Cause: CauseTableBlocked, Detail: detail, Regions: f.listRegions(), Table: table.Name})
+		} else if view != nil {
 			findings = append(findings, f.diagnoseView(table.Name, builders)...)
 		}
 	}

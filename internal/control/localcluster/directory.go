@@ -65,7 +65,7 @@ func (d *clusterDirectory) getLogFile(name string) string {
 // It gives placement the version and the slots with which its nodes start.
 func openDirectory(options Options, placement *topology.Map) (_ *clusterDirectory, err error) {
 	d := &clusterDirectory{path: options.Directory}
-	if d.config, err = config.Load(options.ConfigFile); err != nil {
+	if d.config, err = d.loadConfig(options.ConfigFile); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(filepath.Join(d.path, logDirectoryName), 0o750); err != nil {
@@ -83,6 +83,20 @@ func openDirectory(options Options, placement *topology.Map) (_ *clusterDirector
 		return nil, err
 	}
 	return d, nil
+}
+
+// loadConfig is config.Load, but leaves the types of a view that the last start had too to the source, which knows
+// whether that view is migrated.
+func (d *clusterDirectory) loadConfig(fileName string) (*config.Config, error) {
+	loaded, err := config.LoadStored(fileName)
+	if err != nil || loaded.GetStrictError() == nil {
+		return loaded, err
+	}
+	if saved, err := config.LoadStored(d.getPrivatePath(configFileName)); err == nil {
+		saved = saved.Recompile(config.Typing{UntypedViews: []string{config.AllViews}})
+		loaded = loaded.Recompile(config.Typing{UntypedViews: saved.ListUntypedViews(loaded)})
+	}
+	return loaded, loaded.GetStrictError()
 }
 
 func (d *clusterDirectory) prepare(options Options, placement *topology.Map) error {

@@ -27,6 +27,7 @@ import (
 const (
 	readinessPollInterval = 50 * time.Millisecond
 	maxConcurrentProbes   = 32
+	maxProbeKeyCount      = 1 << 16
 	// minProbedBudget excludes the budgets that a healthy but busy machine can miss for good.
 	minProbedBudget = 500 * time.Millisecond
 )
@@ -185,7 +186,7 @@ func (c *Cluster) checkSettings(ctx context.Context) error {
 	if c.directory.isReused {
 		change := settings.Change{IsForced: true}
 		if c.options.ConfigFile != "" {
-			change.ConfigText = &c.directory.config.Text
+			change.ConfigText, change.ConfigFileName = &c.directory.config.Text, c.options.ConfigFile
 		}
 		ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 		defer cancel()
@@ -217,11 +218,10 @@ func (c *Cluster) checkSettings(ctx context.Context) error {
 
 // probeCache commits through cache, and reads a key of each table and view from it.
 func (c *Cluster) probeCache(ctx context.Context, cache topology.Node, faults *tableFaults) error {
-	keySuffix := findProbeSuffix(cache.Slots)
 	for _, table := range c.directory.config.Tables {
 		if table.View == nil && c.directory.config.Postgres == nil {
 			// Deleting a key on the condition that it is absent cannot change any row.
-			key := table.Name + keySuffix
+			key := findProbeKey(table, cache.Slots)
 			body := fmt.Sprintf(`{"conditions": [{"key": %q, "version": 0}], "writes": [{"key": %[1]q, "delete": true}]}`, key)
 			err := node.CallNode(ctx, http.MethodPost, cache.HTTPAddress, "/v1/commit", strings.NewReader(body), &struct{}{})
 			// An earlier release's restore can have been interrupted between its fence and its change of the settings.
@@ -238,21 +238,21 @@ func (c *Cluster) probeCache(ctx context.Context, cache topology.Node, faults *t
 		if table.View != nil && c.options.Shape.Views == 0 {
 			continue
 		}
-		if err := probeTable(ctx, cache, table, keySuffix); err != nil && !faults.needsRepair(ctx, cache, table) {
+		if err := probeTable(ctx, cache, table); err != nil && !faults.needsRepair(ctx, cache, table) {
 			return fmt.Errorf("read of table %s from %s: %w", table.Name, cache.Name, err)
 		}
 	}
 	return nil
 }
 
-func probeTable(ctx context.Context, cache topology.Node, table *config.Table, keySuffix string) error {
+func probeTable(ctx context.Context, cache topology.Node, table *config.Table) error {
 	var reply struct {
 		Results [1]struct {
 			Status, Reason string
 			Code           string `json:"refusal_code"`
 		}
 	}
-	body := fmt.Sprintf(`{"keys": [%q]}`, table.Name+keySuffix)
+	body := fmt.Sprintf(`{"keys": [%q]}`, findProbeKey(table, cache.Slots))
 	err := node.CallNode(ctx, http.MethodPost, cache.HTTPAddress, "/v1/read", strings.NewReader(body), &reply)
 	result := reply.Results[0]
 	// A view that needs an operator must not stop the cluster. A base table that it waits for has a probe of its own.
@@ -265,11 +265,15 @@ func probeTable(ctx context.Context, cache topology.Node, table *config.Table, k
 	return err
 }
 
-// findProbeSuffix returns the part after the table of a key that is in slots.
-func findProbeSuffix(slots keyspace.SlotRange) string {
-	for i := 0; ; i++ {
-		if suffix := fmt.Sprintf(":{freshpath-readiness-%d}", i); slots.Contains(keyspace.ComputeSlot([]byte(suffix))) {
-			return suffix
+// findProbeKey returns a key that table can have. It is in slots, unless the table has too few hash tags for that.
+func findProbeKey(table *config.Table, slots keyspace.SlotRange) (key string) {
+	for i := range maxProbeKeyCount {
+		if key = fmt.Sprintf("%s:{freshpath-readiness-%d}", table.Name, i); table.CheckKey([]byte(key)) != nil {
+			key = table.Schema.FormatExampleKey(i)
+		}
+		if slots.Contains(keyspace.ComputeSlot([]byte(key))) {
+			break
 		}
 	}
+	return key
 }

@@ -18,7 +18,11 @@ import (
 	"github.com/betterfield/freshpath/internal/security"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 2
+	// untypedFormatVersion is that of the releases whose views had no types.
+	untypedFormatVersion = 1
+)
 
 // Document is the settings of a cluster. Its four parts have separate versions. It is immutable.
 type Document struct {
@@ -27,6 +31,8 @@ type Document struct {
 	ConfigVersion uint64 `json:"config_version"`
 	// ConfigText is the content of a configuration file.
 	ConfigText string `json:"config_text"`
+	// Typing shares ConfigVersion.
+	Typing config.Typing `json:"typing,omitzero"`
 	// PathsVersion is config.Config.PathsVersion. It and Restore share ConfigVersion.
 	PathsVersion uint64         `json:"paths_version,omitempty"`
 	Restore      config.Restore `json:"restore,omitzero"`
@@ -99,6 +105,7 @@ func (d *Document) mergeNewer(other *Document) *Document {
 	merged := *d
 	if offered.Config > own.Config {
 		merged.ConfigVersion, merged.ConfigText, merged.Restore = other.ConfigVersion, other.ConfigText, other.Restore
+		merged.Typing = other.Typing
 		merged.PathsVersion, merged.EarlierLimit = other.PathsVersion, other.EarlierLimit
 	}
 	if offered.Topology > own.Topology {
@@ -124,6 +131,9 @@ func ReadDocument(input io.Reader) (*Document, error) {
 	}
 	// A later format can have caused err, and ClusterVersion is decoded nonetheless.
 	versionErr := version.CheckCluster(version.Supported, "the cluster", document.ClusterVersion)
+	if document.FormatVersion == untypedFormatVersion {
+		document.FormatVersion, document.Typing.UntypedViews = formatVersion, []string{config.AllViews}
+	}
 	switch {
 	case document.FormatVersion > formatVersion && versionErr != nil:
 		return nil, versionErr

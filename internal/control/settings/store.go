@@ -44,7 +44,7 @@ func ReadFile(fileSystem vfs.FS, dataDirectory string) (*Document, error) {
 
 // ParseConfig returns the configuration of d.
 func (d *Document) ParseConfig() (*config.Config, error) {
-	parsed, err := config.Parse(storedConfigName, []byte(d.ConfigText))
+	parsed, err := config.ParseTyped(storedConfigName, []byte(d.ConfigText), d.Typing)
 	if err == nil {
 		parsed.Restore, parsed.PathsVersion = d.Restore, d.PathsVersion
 	}
@@ -135,7 +135,8 @@ func (s *Store) adopt(offered *Document, isAuthoritative bool) error {
 	}
 	configuration := s.env.Config.Load()
 	isReapplied := !previous.IsProvisional() && next.ConfigVersion != previous.ConfigVersion
-	if isReapplied || next.ConfigText != previous.ConfigText || next.Restore != configuration.Restore || next.PathsVersion != configuration.PathsVersion {
+	if isReapplied || next.ConfigText != previous.ConfigText || !next.Typing.Equals(configuration.Typing) ||
+		next.Restore != configuration.Restore || next.PathsVersion != configuration.PathsVersion {
 		var err error
 		if configuration, err = next.ParseConfig(); err != nil {
 			s.reportFailure("cannot adopt the cluster's settings", err)

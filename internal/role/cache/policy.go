@@ -115,7 +115,8 @@ func (s *tableState) describeBuilderFailure() string {
 	return ""
 }
 
-// refuseFailedRow refuses an item whose value stands for a row that could not be computed or converted.
+// refuseFailedRow refuses an item whose value stands for a row that could not be computed or converted. It
+// marks an absent one invalid if no row can have its key.
 func (r *tableRoute) refuseFailedRow(item *lookup.Item) {
 	if !r.holdsJSON {
 		return
@@ -123,5 +124,9 @@ func (r *tableRoute) refuseFailedRow(item *lookup.Item) {
 	if cause, isFailure := lookup.DecodeRowFailure(item.Value); isFailure {
 		item.RefuseWithCode(lookup.CodeRowFailed, cause)
 		r.counters.add(0, counterRefusals+int(lookup.CodeRowFailed), 1)
+	} else if !item.Found && item.State == lookup.StateAnswered {
+		if err := r.CheckKey(item.Key); err != nil {
+			item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
+		}
 	}
 }

@@ -97,6 +97,7 @@ func checkPrimary(ctx context.Context, conn *pgx.Conn, host *pgx.ConnConfig, cfg
 	if err != nil {
 		return nil, err
 	}
+	inspected.Findings = append(inspected.Findings, inspected.ListMigrationFindings()...)
 	nameFindings, err := catalog.CheckSlotNames(ctx, conn, FormatSlotPrefix(cfg.Postgres.Name))
 	if err != nil {
 		return nil, err

@@ -38,6 +38,8 @@ type Finding struct {
 	Problem string
 	// SQL repairs the problem. It is empty if no SQL can do that safely.
 	SQL string
+	// YAML is text for the configuration file, and is printed as a comment.
+	YAML string
 	// Hazard says why SQL may run only after other steps, and is printed as a comment.
 	Hazard string
 	// IsPrerequisite says that the SQL of other findings fails, or is unsafe, until this one is repaired.
@@ -217,16 +219,23 @@ func FormatScript(findings []Finding) string {
 		}
 		// A name can hold a line break, which would end the comment.
 		fmt.Fprintf(&script, "-- %s: %s\n", label, strings.Join(strings.Fields(finding.Problem), " "))
+		if finding.YAML != "" {
+			script.WriteString(formatComment(finding.YAML))
+		}
 		if finding.SQL != "" && finding.Hazard != "" {
 			fmt.Fprintf(&script, "-- This SQL is not run, because %s:\n", strings.Join(strings.Fields(finding.Hazard), " "))
 		}
 		if finding.SQL != "" && (finding.Hazard != "" || lacksPrerequisite) {
-			script.WriteString("--   " + strings.NewReplacer("\n", "\n--   ", "\r", "\r--   ").Replace(finding.SQL) + "\n")
+			script.WriteString(formatComment(finding.SQL))
 		} else if finding.SQL != "" {
 			script.WriteString(finding.SQL + "\n")
 		}
 	}
 	return script.String()
+}
+
+func formatComment(text string) string {
+	return "--   " + strings.NewReplacer("\n", "\n--   ", "\r", "\r--   ").Replace(strings.TrimSuffix(text, "\n")) + "\n"
 }
 
 // QuoteName returns name as a SQL identifier.

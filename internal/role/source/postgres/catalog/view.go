@@ -84,6 +84,14 @@ func (c *Catalog) checkViews(cfg *config.Config, relations []*relation) {
 	}
 }
 
+// ListMigrationFindings returns a warning for each of config.Config.ListMigrations.
+func (v *ViewCheck) ListMigrationFindings() (findings []Finding) {
+	for _, m := range v.Config.ListMigrations() {
+		findings = append(findings, Finding{Problem: m.Summary, YAML: m.YAML, IsWarning: true, Table: m.View, ConcernsView: true})
+	}
+	return findings
+}
+
 // describeTable returns the mapped columns of r, which may be nil, and reports whether all exist.
 func describeTable(mapping *config.PostgresTable, r *relation) (table viewlang.Table, isComplete bool) {
 	if r == nil {
