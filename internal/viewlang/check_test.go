@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 )
 
 // buildSchema takes a key with a <type> for each column, and fields as "name type". A field without a name is the
@@ -288,4 +289,49 @@ func TestCheckKeyAcceptsOnlyKeysThatRowsCanHave(t *testing.T) {
 		require.NoError(t, schema.CheckKey([]byte(schema.FormatExampleKey(70_001))))
 		require.NotEqual(t, schema.FormatExampleKey(0), schema.FormatExampleKey(1))
 	}
+}
+
+func drawSource(t *rapid.T, depth int) string {
+	const leaves = `id;code;rest;row;j;j.n;row.n;row.day;row.days;row.pad;row.doc;row.doc.x;row.doc.list;row.wait;row.flag;` +
+		`nil;1;'1';'a';'2027-01-09';true;[];{}`
+	const forms = `_ + _;_ * _;_ == _;_ < _;_ in _;_ ?? _;_ ? _ : _;_ ?: _;_ && _;!_;_[_];_[0];_[1:];_.x;[_, _];{x: _};` +
+		`{_: _};max(_, _);min(_);first(_);len(_);sum(_);string(_);float(_);keyText(_);lower(_);split(_, _);` +
+		`_ contains _;map(_, [#, _]);filter(_, # == _);count(_);find(_, # < _)`
+	if depth == 0 || rapid.IntRange(0, 3).Draw(t, "isLeaf") == 3 {
+		return rapid.SampledFrom(strings.Split(leaves, ";")).Draw(t, "leaf")
+	}
+	pieces := strings.Split(rapid.SampledFrom(strings.Split(forms, ";")).Draw(t, "form"), "_")
+	for _, piece := range pieces[1:] {
+		pieces[0] += "(" + drawSource(t, depth-1) + ")" + piece
+	}
+	return pieces[0]
+}
+
+// Rows can contradict their schema until a connector has noticed a migration.
+func TestAcceptedExpressionGivesJSONOrFailsItsRow(t *testing.T) {
+	inputs := map[string]*Schema{"u": buildSchema("u:<integer>", "n numeric"), "t": buildSchema("t:<integer>:<text>:{<date>}",
+		"n numeric", "day date", "days date[]", "pad character(2)[]", "doc jsonb", "wait interval", "flag boolean")}
+	rapid.Check(t, func(t *rapid.T) {
+		body := fmt.Sprintf("from: t:<id>:<code>:<rest>\njoin: {j: 'u:<id>'}\nkey: v:x\n"+
+			"members: {row: {doc: {optional x: any, list: [date]}}}\nselect: %q", drawSource(t, 3))
+		definition, err := parseDefinition(body)
+		if err != nil {
+			require.ErrorContains(t, err, "cannot be nested")
+			return
+		}
+		_, mistakesWithoutColumns := definition.Compile(nil)
+		if _, mistakes := definition.Compile(inputs); len(mistakes) > 0 {
+			return
+		}
+		for _, mistake := range mistakesWithoutColumns {
+			require.NoError(t, mistake.Err)
+		}
+		for _, row := range []string{
+			`{"n":"NaN","day":"2027-01-09","days":[["infinity"],[null]],"pad":["a "],"doc":{"x":[1],"list":[]},"flag":true}`,
+			`{"n":[1],"day":5,"days":{"x":1},"pad":"a","doc":"a","wait":false,"flag":"t"}`, `{"n":1,"flag":false}`,
+		} {
+			_, output, rowError := evaluateRow(definition, "t:1:a%3Ab:{2027-01-09}", row)
+			require.True(t, rowError != nil || IsValidJSON([]byte(output)), "output=%q", output)
+		}
+	})
 }

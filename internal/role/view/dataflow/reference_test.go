@@ -7,8 +7,6 @@ import (
 	"maps"
 	"math/big"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -224,6 +222,7 @@ func generateAwkwardRow(random *rand.Rand) string {
 	return "{ " + strings.Join(members, ",\n") + " }"
 }
 
+// generateViews returns no configuration if a literal has a type that its operator never takes, as in any([1], #).
 func generateViews(t *testing.T, random *rand.Rand) (*referenceViews, *config.Config) {
 	g := expressionGenerator{Rand: random}
 	views := &referenceViews{filter: g.generateExpression('b', 2), number: g.generateExpression('n', 3)}
@@ -234,10 +233,12 @@ func generateViews(t *testing.T, random *rand.Rand) (*referenceViews, *config.Co
 	escape := strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace
 	content := fmt.Sprintf(referenceConfig, `"`+escape(views.filter.source)+`"`, escape(views.group.source), `"`+escape(views.value.source)+`"`, escape(views.number.source))
 	t.Log(content)
-	fileName := filepath.Join(t.TempDir(), "views.yaml")
-	require.NoError(t, os.WriteFile(fileName, []byte(content), 0o600))
-	configuration, err := config.Load(fileName)
+	// The migration declares the members that the expressions read.
+	configuration, err := config.ParseTyped("views.yaml", []byte(content), config.Typing{UntypedViews: []string{config.AllViews}})
 	require.NoError(t, err)
+	if slices.ContainsFunc(configuration.Tables, func(table *config.Table) bool { return table.View != nil && table.View.Refusal != "" }) {
+		return views, nil
+	}
 	return views, configuration
 }
 
@@ -265,10 +266,15 @@ func describeRow(value string) string {
 // Each seed compares builders, also after a checkpoint and a backfill, and caches.
 func TestViewsMatchReferenceEvaluator(t *testing.T) {
 	var valueCount, failureCount int
+	var refusedCount uint64
 	for seed := range *referenceSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random, state, keys := rand.New(rand.NewPCG(seed, 5)), viewtest.State{}, map[string]bool{}
 			views, configuration := generateViews(t, random)
+			for ; configuration == nil; refusedCount++ {
+				require.Less(t, refusedCount, 10+*referenceSeedCount/3, "too many generated views have type errors")
+				views, configuration = generateViews(t, random)
+			}
 			harnesses := map[string]*harness{}
 			for _, table := range configuration.Tables {
 				if table.View != nil {
