@@ -228,9 +228,10 @@ func TestViewAboveReadsTypesOfViewBelow(t *testing.T) {
 }
 
 func TestGroupNeedsOneSpellingForEachValue(t *testing.T) {
-	inputs := map[string]*Schema{"t": buildSchema("t:<numeric>", "email citext", "wait interval")}
+	inputs := map[string]*Schema{"t": buildSchema("t:<numeric>", "email citext", "wait interval", "price money")}
 	for placeholder, isValid := range map[string]bool{
-		"rate": false, "row.email": false, "row.wait ?? 'none'": false, "float(rate)": true, "lower(row.email)": true,
+		"rate": false, "row.email": false, "row.wait": false, "row.price ?? '0'": false,
+		"float(rate)": true, "lower(row.email)": true,
 	} {
 		_, _, mistake := compileView(t, "from: t:<rate>\naggregate: {n: count()}\nkey: v:<"+placeholder+">", inputs)
 		require.Equal(t, isValid, mistake == "", "placeholder=%s %s", placeholder, mistake)

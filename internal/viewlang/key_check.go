@@ -97,6 +97,9 @@ func (c *checker) checkOutputKey() {
 
 // getKeyPartType returns the type of the part that an output key renders from a value of t.
 func (t *valueType) getKeyPartType() *valueType {
+	if t.kind == kindMixed && !t.hasOneSpelling() {
+		return &valueType{kind: kindOpaque, sqlName: t.String()}
+	}
 	if t.kind <= kindLiteral || t.kind >= kindArray {
 		return &valueType{kind: kindText, collation: t.collation}
 	}

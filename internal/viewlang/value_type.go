@@ -146,7 +146,9 @@ func (t *valueType) hasOneSpelling() bool {
 	case kindOpaque:
 		return slices.Contains(opaqueTypesWithOneSpelling, t.sqlName)
 	case kindMixed:
-		return t.alternatives[0].hasOneSpelling() && t.alternatives[1].hasOneSpelling()
+		// SQL would convert a date beside a timestamp, and text beside an opaque value.
+		a, b := sortByKind(t.alternatives[0], t.alternatives[1])
+		return a.kind < kindScalar && b.kind != kindOpaque && a.hasOneSpelling() && b.hasOneSpelling()
 	default:
 		return t.kind != kindInexactText && t.scale != variableScale
 	}
