@@ -82,8 +82,10 @@ func requireSelections(t *testing.T, header string, input *Schema, key, row stri
 func TestKeyPartsHaveTypesOfTheirColumns(t *testing.T) {
 	input := buildSchema("t:{<integer>}:<text>:<numeric(4,2)>:<boolean>:<timestamp with time zone>:<text>",
 		"n integer", "absent integer", "name text", "at timestamp with time zone", "doc jsonb")
-	requireSelections(t, "from: t:{<id>}:<code>:<rate>:<flag>:<at>:<last>\nmembers: {row: {doc: {optional x: any}}}", input,
-		"t:{10}:a%3Ab:7.50:t:2027-01-09 18%3A00%3A00+00:%3A", `{"n":10,"absent":null,"name":"a:b","at":"2027-01-09T18:00:00+00:00"}`,
+	requireSelections(t, "from: t:{<id>}:<code>:<rate>:<flag>:<at>:<last>\nmembers: {row: {doc: {optional x: any}}}",
+		input,
+		"t:{10}:a%3Ab:7.50:t:2027-01-09 18%3A00%3A00+00:%3A",
+		`{"n":10,"absent":null,"name":"a:b","at":"2027-01-09T18:00:00+00:00"}`,
 		map[string]string{
 			`id == row.n && id > 9 && id > '9' && id in [10] && id in ['010']`: "true",
 			`rate == 7.5 && flag && flag == 't' && at == row.at`:               "true",
@@ -155,9 +157,11 @@ func TestWholeValueHasTypeOfItsColumn(t *testing.T) {
 			"row ?? 0": "mistake: if row holds JSON", "row.a": "mistake: row.a is not declared",
 		})
 	}
-	requireSelections(t, "from: t:<id>\nmembers: {row: {a: number}}", buildSchema("t:<integer>", " text"), "t:1", `{"a":1}`,
+	requireSelections(t, "from: t:<id>\nmembers: {row: {a: number}}", buildSchema("t:<integer>", " text"), "t:1",
+		`{"a":1}`,
 		map[string]string{"row.a": "1"})
-	requireSelections(t, "from: t:<id>", buildSchema("t:<integer>", " boolean"), "t:1", "t", map[string]string{"!row": "false"})
+	requireSelections(t, "from: t:<id>", buildSchema("t:<integer>", " boolean"), "t:1", "t",
+		map[string]string{"!row": "false"})
 }
 
 func TestPatternIsAlignedWithKeysOfItsTable(t *testing.T) {
@@ -281,7 +285,8 @@ func TestCheckKeyAcceptsOnlyKeysThatRowsCanHave(t *testing.T) {
 	schema := buildSchema("t:{<smallint>}:<text>:<numeric>")
 	for key, isValid := range map[string]bool{
 		"t:{7}:a%3Ab:1.50": true, "t:{-7}::NaN": true,
-		"t:7:a:1": false, "t:{07}:a:1": false, "t:{1.5}:a:1": false, "t:{40000}:a:1": false, "t:{7}:5%:1": false, "t:{7}:a:+1": false,
+		"t:7:a:1": false, "t:{07}:a:1": false, "t:{1.5}:a:1": false, "t:{40000}:a:1": false,
+		"t:{7}:5%:1": false, "t:{7}:a:+1": false,
 	} {
 		require.Equal(t, isValid, schema.CheckKey([]byte(key)) == nil, key)
 	}
@@ -310,8 +315,9 @@ func drawSource(t *rapid.T, depth int) string {
 
 // Rows can contradict their schema until a connector has noticed a migration.
 func TestAcceptedExpressionGivesJSONOrFailsItsRow(t *testing.T) {
-	inputs := map[string]*Schema{"u": buildSchema("u:<integer>", "n numeric"), "t": buildSchema("t:<integer>:<text>:{<date>}",
-		"n numeric", "day date", "days date[]", "pad character(2)[]", "doc jsonb", "wait interval", "flag boolean")}
+	inputs := map[string]*Schema{"u": buildSchema("u:<integer>", "n numeric"),
+		"t": buildSchema("t:<integer>:<text>:{<date>}",
+			"n numeric", "day date", "days date[]", "pad character(2)[]", "doc jsonb", "wait interval", "flag boolean")}
 	rapid.Check(t, func(t *rapid.T) {
 		body := fmt.Sprintf("from: t:<id>:<code>:<rest>\njoin: {j: 'u:<id>'}\nkey: v:x\n"+
 			"members: {row: {doc: {optional x: any, list: [date]}}}\nselect: %q", drawSource(t, 3))

@@ -29,7 +29,8 @@ func findComparedType(left, right *valueType) (*valueType, error) {
 		return nil, fmt.Errorf("%s cannot be compared as in SQL; apply lower() to both operands", b)
 	case b.kind == kindOpaque && (!a.isSameType(b) || !b.hasOneSpelling()):
 		return nil, fmt.Errorf("a value of the type %s cannot be compared with %s; apply string() to compare its text", b, a)
-	case a.kind == kindJSON && (b.isQuoted || b.parsesLiterals() && b.isJSONType() && slices.ContainsFunc(a.literals, isValue)):
+	case a.kind == kindJSON &&
+		(b.isQuoted || b.parsesLiterals() && b.isJSONType() && slices.ContainsFunc(a.literals, isValue)):
 		return nil, fmt.Errorf("a JSON value of any type can hold a %s as text too; declare its type, or apply string()", b)
 	case a.kind == kindJSON && a.sqlName != "" && slices.ContainsFunc(b.literals, isJSONText):
 		return nil, fmt.Errorf("a string literal is not parsed as %s; write the value, such as {} or 1, without quotes", a)
@@ -156,13 +157,14 @@ func (c *compiler) compileMembership(n *ast.BinaryNode) *program {
 
 // checkOrder fails unless values of t have an order.
 func (c *checker) checkOrder(t *valueType, order *collation) error {
-	switch {
-	case t.kind == kindEnum:
+	switch t.kind {
+	case kindEnum:
 		return errors.New("an enum cannot be ordered as in SQL; map it to a number with `?:`, or apply string()")
-	case t.kind == kindOpaque:
+	case kindOpaque:
 		return fmt.Errorf("a value of the type %s cannot be ordered; apply string() to order its text", t)
-	case t.kind == kindArray || t.kind == kindObject:
+	case kindArray, kindObject:
 		return fmt.Errorf("an %s cannot be ordered", t)
+	default:
 	}
 	if _, err := findComparedType(t, t); err != nil && t.kind != kindJSON {
 		return err

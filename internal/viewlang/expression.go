@@ -217,7 +217,8 @@ func (c *compiler) compileBinary(n *ast.BinaryNode) *program {
 	case "and", "&&", "or", "||":
 		left, right := c.compileOperand(n, n.Left, typeBoolean), c.convertOperand(n, n.Right, typeBoolean|typeNull)
 		isOr := n.Operator == "or" || n.Operator == "||"
-		return newShortCircuit(mergeTypes(booleanType, right.valueType), left, right, func(value any) bool { return value == isOr })
+		return newShortCircuit(mergeTypes(booleanType, right.valueType), left, right,
+			func(value any) bool { return value == isOr })
 	case "??":
 		left, right := c.unifyBranches(n, n.Left, n.Right)
 		return newShortCircuit(left.valueType, left, right, func(value any) bool { return value != nil })
@@ -276,7 +277,8 @@ func (c *compiler) unifyBranches(parent, firstNode, secondNode ast.Node) (first,
 			c.reportOperands(parent, fmt.Errorf("the result is %s", common), node)
 		}
 	}
-	return first.convert(parent, converters[0]).cloneWithType(common), second.convert(parent, converters[1]).cloneWithType(common)
+	return first.convert(parent, converters[0]).cloneWithType(common),
+		second.convert(parent, converters[1]).cloneWithType(common)
 }
 
 func (c *compiler) compileConditional(n *ast.ConditionalNode) *program {

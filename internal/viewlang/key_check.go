@@ -117,7 +117,7 @@ func (c *checker) checkJoin(join *Join, input *Schema) {
 	if !isAligned {
 		layout = &keyLayout{literals: key.literals, parts: slices.Repeat([]*valueType{input.partType}, len(key.values))}
 		for i := range key.values {
-			segments = append(segments, segment{placeholderIndex: i, partIndex: i, literalOffset: sumLengths(key.literals[:i+1])})
+			segments = append(segments, segment{placeholderIndex: i, partIndex: i})
 		}
 	}
 	t.layout, t.parts = layout.collapseSpans(segments), nil

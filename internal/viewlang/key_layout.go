@@ -77,7 +77,8 @@ func (l *keyLayout) searchParts(parts []string, text string, index int, attemptC
 		if end += offset; !l.parts[index].isEncodedValue(text[:end]) {
 			continue
 		}
-		if all, isMatch := l.searchParts(append(parts, text[:end]), text[end+len(separator):], index+1, attemptCount); isMatch {
+		all, isMatch := l.searchParts(append(parts, text[:end]), text[end+len(separator):], index+1, attemptCount)
+		if isMatch {
 			return all, true
 		}
 	}

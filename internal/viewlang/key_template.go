@@ -69,7 +69,7 @@ func (p *keyPart) appendText(buffer []byte, target *valueType, e *Evaluator) (_ 
 		if p.pieces != nil {
 			buffer = append(buffer, p.pieces[i]...)
 		}
-		if buffer, err = e.appendDecodedPlaceholder(buffer, value, target); err != nil {
+		if buffer, err = e.appendDecodedText(buffer, value, target); err != nil {
 			return nil, err
 		}
 	}
@@ -106,8 +106,8 @@ func (e *Evaluator) appendPlaceholder(buffer []byte, placeholder *expression) ([
 	}
 }
 
-// appendDecodedPlaceholder appends the text of a value for target.encodeSuffix.
-func (e *Evaluator) appendDecodedPlaceholder(buffer []byte, placeholder *expression, target *valueType) ([]byte, error) {
+// appendDecodedText appends the text of a value for target.encodeSuffix.
+func (e *Evaluator) appendDecodedText(buffer []byte, placeholder *expression, target *valueType) ([]byte, error) {
 	start, source := len(buffer), placeholder.valueType
 	buffer, err := e.appendPlaceholder(buffer, placeholder)
 	if err != nil {

@@ -139,7 +139,9 @@ func (c *compiler) compilePointer(n *ast.PointerNode) *program {
 	case "":
 		return elementProgram.cloneWithType(c.elementType)
 	case "index":
-		return &program{valueType: numberType, types: typeNumber, run: func(m *machine) (any, error) { return m.elementIndex, nil }}
+		return &program{valueType: numberType, types: typeNumber, run: func(m *machine) (any, error) {
+			return m.elementIndex, nil
+		}}
 	default:
 		return c.compileMistake(n, "unknown name #%.80s; expected # or #index", n.Name)
 	}

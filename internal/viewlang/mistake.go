@@ -11,7 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
 )
 
-var errNeedsCollation = errors.New("so its order must be named; add `collate: bytes`, or a language as in `collate: en`")
+var errNeedsCollation = errors.New("so name its order: add `collate: bytes`, or a language as in `collate: en`")
 
 // Mistake is a type error in a definition. Its last fields describe a repair, if there is a mechanical one.
 type Mistake struct {

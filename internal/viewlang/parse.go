@@ -37,8 +37,10 @@ type definitionParser struct {
 // Parse reads the view called field.Name, which then needs Compile. It reports errors that do not depend on types
 // with Field.Fail, and the result must not be used if there is one.
 func Parse(field yamlfile.Field) *Definition {
-	p := &definitionParser{definition: &Definition{Name: field.Name, declarations: map[string]declaration{}}, scope: map[string]reference{}}
-	fields := field.Require().GetMapping("from", "join", "where", "key", "select", "aggregate", "top", "members", "collate")
+	definition := &Definition{Name: field.Name, declarations: map[string]declaration{}}
+	p := &definitionParser{definition: definition, scope: map[string]reference{}}
+	fields := field.Require().GetMapping("from", "join", "where", "key", "select", "aggregate", "top",
+		"members", "collate")
 	if !field.IsSet() || !p.parseFrom(fields["from"]) {
 		return p.definition
 	}
@@ -233,7 +235,8 @@ func (p *definitionParser) parseSelect(field yamlfile.Field) {
 	default:
 		p.canonical.WriteString("columns;")
 		for i, entry := range listColumns(field) {
-			d.columns = append(d.columns, column{name: entry.Name, prefix: formatPrefix(i, entry.Name), value: p.parseExpression(entry)})
+			next := column{name: entry.Name, prefix: formatPrefix(i, entry.Name), value: p.parseExpression(entry)}
+			d.columns = append(d.columns, next)
 		}
 	}
 }
@@ -270,7 +273,8 @@ func (p *definitionParser) parseAggregates(field yamlfile.Field) {
 			entry.Fail("expected count(), sum(EXPRESSION), min(EXPRESSION) or max(EXPRESSION), found %.80q", text)
 			continue
 		}
-		aggregate := Aggregate{name: entry.Name, Prefix: formatPrefix(i, entry.Name), Function: Function(strings.ToLower(call[1]))}
+		aggregate := Aggregate{name: entry.Name, Prefix: formatPrefix(i, entry.Name)}
+		aggregate.Function = Function(strings.ToLower(call[1]))
 		argument := strings.TrimSpace(call[2])
 		if aggregate.Function != FunctionCount {
 			aggregate.argument = p.newExpression(entry, argument)

@@ -37,7 +37,8 @@ func getResultType(types typeSet) *valueType {
 func deriveTextType(operands ...*program) *valueType {
 	derived := textType.clone()
 	for _, operand := range operands {
-		if derived.collation = cmp.Or(derived.collation, operand.valueType.collation); operand.valueType.hasNondeterministicCollation() {
+		derived.collation = cmp.Or(derived.collation, operand.valueType.collation)
+		if operand.valueType.hasNondeterministicCollation() {
 			derived.kind = kindInexactText
 		}
 	}

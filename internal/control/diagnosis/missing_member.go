@@ -15,7 +15,8 @@ type MissingMember struct {
 
 // String implements fmt.Stringer.
 func (m MissingMember) String() string {
-	return fmt.Sprintf("view %s reads the JSON member %s, which none of its input rows has; check its spelling", m.View, m.Member)
+	return fmt.Sprintf("view %s reads the JSON member %s, which none of its input rows has; check its spelling",
+		m.View, m.Member)
 }
 
 // ListMissingMembers returns the members that a node has missed in its rows, and that no node has found.

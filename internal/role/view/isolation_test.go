@@ -25,7 +25,8 @@ const fanOutYAML = `
 paths:
   all: {tables: [price, product, listing, total, doubled], budget: 5s, policy: refuse}
 views:
-  listing: {from: "price:<id>", join: {product: "product:<row.product>"}, key: "listing:<id>", select: row.cents * product.rate,
+  listing: {from: "price:<id>", join: {product: "product:<row.product>"}, key: "listing:<id>",
+    select: row.cents * product.rate,
     members: {row: {cents: number, product: any}, product: {rate: number}}}
   total: {from: "listing:<id>", key: "total:all", aggregate: {cents: sum(row)}}
   doubled: {from: "price:<id>", key: "doubled:<id>", select: row.cents * 2, members: {row: {cents: number}}}

@@ -62,7 +62,8 @@ func TestFailedProjectionFailsOnlyItsGroupInTheViewAbove(t *testing.T) {
 paths:
   all: {tables: [price, unit, brand], budget: 2s, policy: refuse}
 views:
-  unit: {from: "price:<id>", key: "unit:<id>", where: row.cents > 0, select: {cents: row.cents / row.grams, brand: row.brand},
+  unit: {from: "price:<id>", key: "unit:<id>", where: row.cents > 0,
+    select: {cents: row.cents / row.grams, brand: row.brand},
     members: {row: {optional cents: any, optional grams: any, optional brand: any}}}
   brand: {from: "unit:<id>", key: "brand:<row.brand>", aggregate: {n: count()}}
 `).FindTable([]byte("brand")).View, keyspace.AllSlots)
@@ -108,7 +109,8 @@ func TestMissingColumnFailsOnlyTheViewsThatReadIt(t *testing.T) {
 paths: {all: {tables: [price, product, selected, filtered, grouped, joined, above, nested, counted], budget: 2s, policy: refuse}}
 postgres: {tables: [{from: prices, key: "price:id"%s}, {from: products, key: "product:id"}]}
 views:
-  selected: {from: "price:<id>", key: "selected:<id>", select: {cents: row.cents}, members: {row: {optional cents: any}}}
+  selected: {from: "price:<id>", key: "selected:<id>", select: {cents: row.cents},
+    members: {row: {optional cents: any}}}
   filtered: {from: "price:<id>", key: "filtered:<id>", where: row.cents == 1}
   grouped:  {from: "price:<id>", key: "grouped:<row.cents>", aggregate: {n: count()}}
   joined:   {from: "product:<id>", join: {price: "price:<row.price>"}, key: "joined:<id>", select: price.cents}

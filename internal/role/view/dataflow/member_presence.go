@@ -6,7 +6,8 @@ import (
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
-// memberPresenceKey is in no table. Its state row holds a viewlang.MemberPresence, which stored contributions cannot restore.
+// memberPresenceKey is in no table. Its state row holds a viewlang.MemberPresence, which stored
+// contributions cannot restore.
 const memberPresenceKey = "\x00members"
 
 func encodeMemberPresence(index freshness.CommitIndex, states []byte) change.Change {

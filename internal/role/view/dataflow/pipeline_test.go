@@ -311,7 +311,8 @@ func TestFanOutUsesNoFieldOfEarlierRead(t *testing.T) {
 	view := viewtest.ParseConfig(t, `
 paths: {all: {tables: [price, product, listing], budget: 5s, policy: refuse}}
 views:
-  listing: {from: "price:<id>", join: {product: "product:<row.product>"}, key: "listing:<id>", select: row.cents * product.rate,
+  listing: {from: "price:<id>", join: {product: "product:<row.product>"}, key: "listing:<id>",
+    select: row.cents * product.rate,
     members: {row: {cents: number, product: any}, product: {rate: number}}}
 `).FindTable([]byte("listing")).View
 	h := newHarness(view, keyspace.AllSlots)

@@ -234,9 +234,11 @@ func generateViews(t *testing.T, random *rand.Rand) (*referenceViews, *config.Co
 	content := fmt.Sprintf(referenceConfig, `"`+escape(views.filter.source)+`"`, escape(views.group.source), `"`+escape(views.value.source)+`"`, escape(views.number.source))
 	t.Log(content)
 	// The migration declares the members that the expressions read.
-	configuration, err := config.ParseTyped("views.yaml", []byte(content), config.Typing{UntypedViews: []string{config.AllViews}})
+	typing := config.Typing{UntypedViews: []string{config.AllViews}}
+	configuration, err := config.ParseTyped("views.yaml", []byte(content), typing)
 	require.NoError(t, err)
-	if slices.ContainsFunc(configuration.Tables, func(table *config.Table) bool { return table.View != nil && table.View.Refusal != "" }) {
+	isRefused := func(table *config.Table) bool { return table.View != nil && table.View.Refusal != "" }
+	if slices.ContainsFunc(configuration.Tables, isRefused) {
 		return views, nil
 	}
 	return views, configuration

@@ -26,7 +26,8 @@ func newViewHarness(t *testing.T, views string) *harness {
 func TestInputWithoutOutputKeyFailsEveryKeyThatItCanHave(t *testing.T) {
 	for _, aisle := range []string{`"1"`, `[1]`, `{}`} {
 		h := newViewHarness(t, `
-  v: {from: "t:{<store>}:<id>", key: "v:{<store>}:a<type(row.aisle) == 'string' ? row.aisle + 0 : row.aisle>", aggregate: {n: count()},
+  v: {from: "t:{<store>}:<id>", key: "v:{<store>}:a<type(row.aisle) == 'string' ? row.aisle + 0 : row.aisle>",
+    aggregate: {n: count()},
     members: {row: {aisle: any}}}`)
 		h.writeRows(t, 2, "t:{s}:a", `{"aisle":1}`, "t:{s}:b", `{"aisle":`+aisle+`}`, "t:{other}:a", `{"aisle":1}`)
 		h.requireFailure(t, "v:{s}:a1", "output key is unknown")
