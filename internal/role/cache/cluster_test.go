@@ -312,7 +312,18 @@ type testCluster struct {
 func parseConfig(t testing.TB, settings string) *config.Config {
 	configuration, err := config.Parse("test.yaml", []byte(testPaths+settings+testViews))
 	require.NoError(t, err)
-	return configuration
+	if configuration.Postgres == nil {
+		return configuration
+	}
+	tables := map[string]viewlang.Table{}
+	for _, mapping := range configuration.Postgres.Tables {
+		table := viewlang.Table{KeyLiterals: mapping.KeyLiterals, ValueColumns: []viewlang.Column{{Type: "json"}}, IsSingleValue: true}
+		for _, name := range mapping.KeyColumns {
+			table.KeyColumns = append(table.KeyColumns, viewlang.Column{Name: name, Type: "text"})
+		}
+		tables[mapping.GetName()] = table
+	}
+	return configuration.Recompile(config.Typing{Tables: tables})
 }
 
 // startCluster runs one cache for each of cacheSlots. It must be called inside a synctest bubble.

@@ -63,6 +63,11 @@ func rewriteEscapes(edits *editor, e *viewlang.TypedExpression) error {
 	switch escape := e.JoinedEscape; {
 	case !e.IsJoinedValue:
 		r.resolveFlow(result)
+	case slices.ContainsFunc(result.variables, r.isSpan):
+		// Text from a placeholder that spans key parts was copied into the joined key.
+		if len(listOperands(e.Tree)) > 0 {
+			r.wrapInCall(e, e.Tree, keyTextFunction)
+		}
 	case result.isSliced && !result.isDecoded && escape != keyformat.Plain && r.findEscape(result) == escape &&
 		result.hasLiteral(hasPercent) && !result.hasLiteral(func(text string) bool { return !escape.IsEncoded(text) }):
 		r.keepEscapes(result)
@@ -172,6 +177,11 @@ func (r *escapeRewriter) findEscape(flow textFlow) (escape keyformat.Format) {
 		escape = variableType.Escape
 	}
 	return escape
+}
+
+func (r *escapeRewriter) isSpan(variable ast.Node) bool {
+	variableType, _ := r.expression.DescribeNode(variable)
+	return variableType.IsSpan
 }
 
 // isTemporal reports whether the variables of flow are times or dates. Each value then has the same escapes, and no

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/expr-lang/expr/ast"
+	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/language"
 
 	"github.com/betterfield/freshpath/internal/viewlang"
@@ -35,17 +36,17 @@ func (m *migrator) repairMistakes() {
 	if m.changeCount > changeCount {
 		return
 	}
-	var collated []*viewlang.TypedExpression
-	for _, e := range m.Definition.ListExpressions() {
+	expressions := m.Definition.ListExpressions()
+	for _, e := range expressions {
 		for _, mistake := range m.Mistakes {
 			if _, isInExpression := e.DescribeNode(mistake.Operand); isInExpression {
 				m.repairOperand(e, mistake)
-			} else if mistake.NeedsCollation && mistake.Field.Node == e.Field.Node {
-				collated = append(collated, e)
 			}
 		}
 	}
-	m.nameCollation(collated)
+	if slices.ContainsFunc(m.Mistakes, func(mistake viewlang.Mistake) bool { return mistake.NeedsCollation }) {
+		m.nameCollations(expressions)
+	}
 }
 
 // declareMember declares path as optional and of any type, which is how every member was read.
@@ -59,29 +60,43 @@ func (m *migrator) declareMember(path []string) {
 	}
 }
 
-// nameCollation names the language of the columns that expressions order, if they have a single one.
-func (m *migrator) nameCollation(expressions []*viewlang.TypedExpression) {
-	languages, top := map[string]bool{}, findEntry(m.view.Node, "top")
-	owner := top
+// nameCollations names the order of `top`, and that of all other text that the view orders, if the texts have one
+// language. Otherwise no `collate` gives the order of SQL.
+func (m *migrator) nameCollations(expressions []*viewlang.TypedExpression) {
+	top, languages := findEntry(m.view.Node, "top"), map[*yaml.Node][]string{}
 	for _, e := range expressions {
-		ordered := []ast.Node{e.Tree}
+		addLanguages := func(owner *yaml.Node, ordered ...ast.Node) {
+			for _, node := range ordered {
+				if t, _ := e.DescribeNode(node); t.Collation != "" {
+					languages[owner] = append(languages[owner], m.findLanguage(t.Collation))
+					return
+				}
+			}
+			if !slices.ContainsFunc(ordered, func(node ast.Node) bool { return !canBeText(e, node) }) {
+				languages[owner] = append(languages[owner], "")
+			}
+		}
+		if top != nil && e.Field.Node == findEntry(top, "by") {
+			addLanguages(top, e.Tree)
+		} else if m.isInSection(e, "aggregate") && !strings.HasPrefix(strings.ToLower(e.Field.Node.Value), "sum") {
+			addLanguages(m.view.Node, e.Tree)
+		}
 		visitNodes(e.Tree, func(node ast.Node) {
 			if slices.Contains(orderingOperators, getOperator(node)) {
-				ordered = append(ordered, listOperands(node)...)
+				addLanguages(m.view.Node, listOperands(node)...)
 			}
 		})
-		for _, node := range ordered {
-			if nodeType, _ := e.DescribeNode(node); nodeType.Collation != "" {
-				languages[m.findLanguage(nodeType.Collation)] = true
-			}
-		}
-		if len(ordered) > 1 || top == nil || e.Field.Node != findEntry(top, "by") {
-			owner = m.view.Node
+	}
+	for owner, names := range languages {
+		if len(slices.Compact(names)) == 1 && names[0] != "" {
+			m.addEntry(owner, "collate", names[0])
 		}
 	}
-	if names := slices.Collect(maps.Keys(languages)); len(names) == 1 && names[0] != "" {
-		m.addEntry(owner, "collate", names[0])
-	}
+}
+
+func canBeText(e *viewlang.TypedExpression, node ast.Node) bool {
+	t, _ := e.DescribeNode(node)
+	return t.HoldsStrings && t.Scalar == 0 && !t.IsQuoted
 }
 
 // findLanguage returns the language tag of the named collation, or "".
@@ -109,7 +124,7 @@ func (m *migrator) repairOperand(e *viewlang.TypedExpression, mistake viewlang.M
 	others := slices.DeleteFunc(slices.Clone(listOperands(parent)), func(node ast.Node) bool { return node == mistake.Operand })
 	if len(others) != 1 {
 		// The placeholder of a join that spans key parts is text that is already a part of a key.
-		if operandType.IsSpan || parent == nil && !e.IsJoinedValue && m.isJoin(e) {
+		if operandType.IsSpan || parent == nil && !e.IsJoinedValue && m.isInSection(e, "join") {
 			m.editor.wrapInCall(e, mistake.Operand, mistake.Function)
 		}
 		return
@@ -130,9 +145,9 @@ func (m *migrator) repairOperand(e *viewlang.TypedExpression, mistake viewlang.M
 	}
 }
 
-func (m *migrator) isJoin(e *viewlang.TypedExpression) bool {
-	joins := findEntry(m.view.Node, "join")
-	return joins != nil && slices.Contains(joins.Content, e.Field.Node)
+func (m *migrator) isInSection(e *viewlang.TypedExpression, name string) bool {
+	section := findEntry(m.view.Node, name)
+	return section != nil && slices.Contains(section.Content, e.Field.Node)
 }
 
 // listLiterals returns nil unless node is a string literal, or an array of those.

@@ -108,7 +108,7 @@ func TestDrainedAddressIsReplacedWithinTheSession(t *testing.T) {
 			c.requireRows("price:1", "101")
 
 			p.setTargets(f.server, standby)
-			require.NoError(t, c.CheckConfig(f.cfg, f.cfg, false))
+			require.NoError(t, c.checkConfig(f.cfg, f.cfg, false))
 
 			p.setTargets(standby, f.server)
 			result, err := running.writeSystemRow(commit.Write{Key: []byte(systemKeyPrefix + "test"), Value: []byte("1")}, 0)

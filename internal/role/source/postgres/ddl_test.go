@@ -329,17 +329,17 @@ func TestViewFieldsAreCheckedAgainstTheSchema(t *testing.T) {
 	}
 	f := newFixture(t, priceTable, priceMapping)
 	f.cfg = parseWithView("cents")
-	const expected = `view cheap reads the field "cnets", which is no mapped column of table public.prices; did you mean "cents"?`
+	const expected = `view.yaml:2: views.cheap.where: expression "row.cnets < 5", column 5: row has no field "cnets"; did you mean "cents"?`
 	findings, err := Check(t.Context(), f.url, parseWithView("cnets"), 1)
 	require.NoError(t, err)
 	require.ErrorContains(t, catalog.JoinProblems(findings), expected)
 	c := f.startConnector("a").waitUntilFresh()
-	require.ErrorContains(t, c.CheckConfig(f.cfg, parseWithView("cnets"), false), expected)
+	require.ErrorContains(t, c.checkConfig(f.cfg, parseWithView("cnets"), false), expected)
 
 	f.server.Execute("ALTER TABLE prices RENAME cents TO amount")
 	c.requireRows("price:s1:a", `{"store_id":"s1","sku":"a","amount":100}`)
-	require.Regexp(t, `^\[\{cheap blocked view cheap reads the field "cents", which is no mapped column of table public.prices`, fmt.Sprint(c.GetDetails()["table_problems"]))
-	require.NoError(t, c.CheckConfig(f.cfg, parseWithView("amount"), false))
+	require.Regexp(t, `^\[\{cheap blocked the definition of view cheap needs an edit.*row has no field "cents"`, fmt.Sprint(c.GetDetails()["table_problems"]))
+	require.NoError(t, c.checkConfig(f.cfg, parseWithView("amount"), false))
 	position := c.GetPosition()
 	f.applyConfig(parseWithView("amount"))
 	c.requireNoRefusal("price", position)

@@ -228,6 +228,11 @@ func (c *runningConnector) waitUntilFresh() *runningConnector {
 	return c
 }
 
+func (c *runningConnector) checkConfig(previous, next *config.Config, isForced bool) error {
+	_, err := c.CheckConfig(previous, next, isForced)
+	return err
+}
+
 func (c *runningConnector) waitForFailure(expected string) {
 	c.f.t.Helper()
 	c.waitUntil(expected, func() bool { return strings.Contains(fmt.Sprint(c.GetDetails()["waiting_for"]), expected) })

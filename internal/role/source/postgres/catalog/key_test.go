@@ -40,10 +40,14 @@ func TestJoinsAlongForeignKeysFindTheirRow(t *testing.T) {
 	patterns := []string{"<n>:<%s>", "{<%s>}:<n>", "<n>:{<%s>}", "<%s>:<n>", "<%s>.<n>", "<%s>-<n>"}
 	for _, fromPattern := range patterns {
 		for _, joinedPattern := range patterns {
-			cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, joinConfig,
-				fmt.Sprintf(fromPattern, "c"), fmt.Sprintf(joinedPattern, "c"), fmt.Sprintf(joinedPattern, "row.c"), fmt.Sprintf(joinedPattern, "row")))
-			require.NoError(t, err)
+			configText := fmt.Sprintf(joinConfig,
+				fmt.Sprintf(fromPattern, "c"), fmt.Sprintf(joinedPattern, "c"), fmt.Sprintf(joinedPattern, "row.c"), fmt.Sprintf(joinedPattern, "row"))
 			for text, typeOID := range keyColumnTypes {
+				cfg := parseUntypedConfig(t, configText, typeOID)
+				if typeOID == pgtype.Float8OID {
+					require.Contains(t, cfg.FindTable([]byte("by_field")).View.Refusal, "several spellings")
+					continue
+				}
 				var rows change.Batch
 				for i := range cfg.Postgres.Tables {
 					key, value := encodeRow(t, &cfg.Postgres.Tables[i], typeOID, text)
@@ -91,8 +95,7 @@ views:
 `
 
 func TestPatternWithoutBracesDecodesItsParts(t *testing.T) {
-	cfg, err := config.Parse("test.yaml", []byte(omittedBracesConfig))
-	require.NoError(t, err)
+	cfg := parseUntypedConfig(t, omittedBracesConfig, pgtype.TextOID)
 	for _, text := range []string{"plain", "a:b", "SAVE10%", "a}:b%25"} {
 		var rows change.Batch
 		for i := range cfg.Postgres.Tables {
@@ -108,19 +111,18 @@ func TestPatternWithoutBracesDecodesItsParts(t *testing.T) {
 			pipeline.LoadRows(rows)
 			pipeline.FinishLoad()
 			actual, _ := pipeline.ReadRow(new([]byte), []byte(name+":1"))
-			assert.Equal(t, "7", string(actual), "view=%s text=%s", name, text)
+			assert.Equal(t, "7", string(actual), "view=%s text=%s", name, text, cfg.FindTable([]byte(name)).View.Refusal, cfg.FindTable([]byte(name)).View.MigratedYAML)
 		}
 	}
 }
 
 func TestNumbersRankBeforeStrings(t *testing.T) {
-	cfg, err := config.Parse("test.yaml", []byte(`
+	cfg := parseUntypedConfig(t, `
 paths: {all: {tables: [t, sorted, extremes], budget: 5s}}
 postgres: {tables: [{from: t, key: "t:n"}]}
 views:
   sorted:   {from: "t:<n>", key: "sorted:1", top: {limit: 9, by: "row.c ?? 0", order: ascending}, select: row.c}
-  extremes: {from: "t:<n>", key: "extremes:1", aggregate: {a: min(row.c), b: max(row.c)}}`))
-	require.NoError(t, err)
+  extremes: {from: "t:<n>", key: "extremes:1", aggregate: {a: min(row.c), b: max(row.c)}}`, pgtype.JSONBOID)
 	for _, values := range [][]string{{"-1" + strings.Repeat("0", 900), "-1", "3", `"Infinity"`, `"NaN"`}, {"3", `""`, `"#1"`, `"n/a"`}, {`""`, `"+1"`, `"-Infinity"`, `"-J"`, `"a"`}} {
 		var rows change.Batch
 		for i, value := range values {
@@ -143,15 +145,33 @@ func TestKeysHoldTheTextOfColumns(t *testing.T) {
 	for text, typeOID := range keyColumnTypes {
 		key, value := encodeRow(t, &config.PostgresTable{KeyLiterals: []string{"t:{", "}"}, KeyColumns: []string{"c"}}, typeOID, text)
 		require.Equal(t, "t:{"+text+"}", string(key))
-		cfg, err := config.Parse("test.yaml", []byte(`
+		cfg := parseUntypedConfig(t, `
 paths: {all: {tables: [t, v], budget: 5s}}
 postgres: {tables: [{from: t, key: "t:{c}"}]}
-views: {v: {from: "t:{<c>}", key: "v:{<c>}:<'10%:'>:x"}}`))
-		require.NoError(t, err)
+views: {v: {from: "t:{<c>}", key: "v:{<c>}:<'10%:'>:x"}}`, typeOID)
 		contribution, _ := cfg.FindTable([]byte("v")).View.AcquireEvaluator().Evaluate(nil, key, viewlang.Input{Value: value, Version: 1}, nil)
 		outputKey, _ := viewlang.Contribution(contribution).Split()
 		require.Equal(t, "v:{"+text+"}:10%::x", string(outputKey))
 	}
+}
+
+var typeNames = map[uint32]string{
+	pgtype.TimestamptzOID: "timestamp with time zone", pgtype.TimestampOID: "timestamp without time zone",
+	pgtype.NumericOID: "numeric(9,2)", pgtype.Float8OID: "double precision", pgtype.Int4OID: "integer",
+	pgtype.BoolOID: "boolean", pgtype.TimeOID: "time without time zone", pgtype.TextOID: "text", pgtype.JSONBOID: "jsonb",
+}
+
+// parseUntypedConfig migrates the views of text, for the columns of encodeRow.
+func parseUntypedConfig(t *testing.T, text string, typeOID uint32) *config.Config {
+	cfg, err := config.Parse("test.yaml", []byte(text))
+	require.NoError(t, err)
+	types := []dataType{{OID: typeOID, SQLName: typeNames[typeOID]}}
+	attributes := []attribute{{Name: "c", Types: types}, {Name: "c2", Types: types}, {Name: "n", Types: []dataType{{SQLName: "integer"}}}}
+	typing := config.Typing{Tables: map[string]viewlang.Table{}, UntypedViews: []string{config.AllViews}}
+	for _, mapping := range cfg.Postgres.Tables {
+		typing.Tables[mapping.GetName()], _ = describeTable(&mapping, &relation{Members: []member{{Name: mapping.From, Attributes: attributes}}})
+	}
+	return cfg.Recompile(typing)
 }
 
 // encodeRow converts the row in which c has text, and n is 7.

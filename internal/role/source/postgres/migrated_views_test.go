@@ -1,11 +1,13 @@
 package postgres
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +15,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
-	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/role/view/dataflow"
 	"github.com/betterfield/freshpath/internal/viewlang"
@@ -57,32 +58,37 @@ var salePatterns = []string{salePattern, "sale:<store>:<start>:<code>:<id>"}
 type saleFixture struct {
 	server *pgtest.Server
 	rows   change.Batch
+	conn   *pgx.Conn
 }
 
 func newSaleFixture(t *testing.T) *saleFixture {
 	f := &saleFixture{server: pgtest.StartServer(t, pgtest.ConnectorSettings...)}
 	f.server.Execute(saleSchema)
+	hosts, err := ParseHosts(pgtest.FormatURL(f.server))
+	require.NoError(t, err)
+	f.conn, err = pgx.ConnectConfig(t.Context(), hosts[0])
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = f.conn.PgConn().Conn().Close() })
 	for _, pair := range pgtest.Query[[][]string](f.server, saleRowQuery) {
 		f.rows = f.rows.AppendSet(1, []byte(pair[0]), []byte(pair[1]))
 	}
 	return f
 }
 
-// checkView returns the view v, and the output of `postgres check`.
-func (f *saleFixture) checkView(t *testing.T, from, clauses string) (*config.View, string) {
-	cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, saleConfig, from, clauses))
-	require.NoError(t, err, clauses)
-	findings, err := Check(t.Context(), pgtest.FormatURL(f.server), cfg, 1)
+// migrateViews reads text as the stored configuration of cd0fa5f.
+func (f *saleFixture) migrateViews(t *testing.T, text string) *config.Config {
+	cfg, err := config.ParseTyped("test.yaml", []byte(text), config.Typing{UntypedViews: []string{config.AllViews}})
+	require.NoError(t, err, text)
+	inspected, err := inspectDatabase(t.Context(), f.conn, cfg.Postgres.Name, cfg)
 	require.NoError(t, err)
-	return cfg.FindTable([]byte("v")).View, catalog.FormatScript(findings)
+	return inspected.Config
 }
 
-// evaluateView returns the row of a view that must pass the check.
+// evaluateView returns the row of the migrated view v, or its refusal.
 func (f *saleFixture) evaluateView(t *testing.T, from, clauses string) string {
-	view, script := f.checkView(t, from, clauses)
-	assert.NotContains(t, script, "view v", "from=%s %s", from, clauses)
+	view := f.migrateViews(t, fmt.Sprintf(saleConfig, from, clauses)).FindTable([]byte("v")).View
 	row, _ := loadPipeline(view, f.rows).ReadRow(new([]byte), []byte("v:all"))
-	return string(row)
+	return cmp.Or(view.Refusal, string(row))
 }
 
 func loadPipeline(view *config.View, rows change.Batch) *dataflow.Pipeline {
@@ -183,6 +189,7 @@ func TestEscapeInJoinedResultDoesNotChangeCondition(t *testing.T) {
 
 func TestJoinConditionDecodesSelectedKeyPart(t *testing.T) {
 	t.Parallel()
+	f := newSaleFixture(t)
 	const earliestView = "\n  earliest: {from: %q, key: 'earliest:{<store>}', aggregate: {start: min(start)}}"
 	configFormat := strings.Replace(saleConfig, "shift, v]", "shift, earliest, v]", 1) + earliestView
 	var rows change.Batch
@@ -198,8 +205,7 @@ func TestJoinConditionDecodesSelectedKeyPart(t *testing.T) {
 	} {
 		for _, constant := range []string{"18:00:00", "18%3A00%3A00"} {
 			clauses := fmt.Sprintf(`join: {e: "earliest:{<store>}", j: "fee:{7}:<%s ? start : '%s'>:1"}, top: {limit: 9, by: -row.id}, select: j.cents`, condition, constant)
-			cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, configFormat, salePattern, clauses, salePattern))
-			require.NoError(t, err)
+			cfg := f.migrateViews(t, fmt.Sprintf(configFormat, salePattern, clauses, salePattern))
 			actual, _ := loadPipeline(cfg.FindTable([]byte("v")).View, rows).ReadRow(new([]byte), []byte("v:all"))
 			assert.Equal(t, "[10,1]", string(actual), clauses)
 		}
@@ -208,9 +214,9 @@ func TestJoinConditionDecodesSelectedKeyPart(t *testing.T) {
 
 func TestTimeRangeIsOrderedAsText(t *testing.T) {
 	t.Parallel()
+	f := newSaleFixture(t)
 	for _, bounds := range [][2]string{{"08:00:00-20:00:00", "09:00:00-10:00:00"}, {"08:00:00-15:00", "09:00:00-10:00"}, {"08:00:00-20:30", "09:00:00-10:30"}} {
-		cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, saleConfig, salePattern, `top: {limit: 1, by: row.id}, select: "row.code < '`+bounds[1]+`'"`))
-		require.NoError(t, err)
+		cfg := f.migrateViews(t, fmt.Sprintf(saleConfig, salePattern, `top: {limit: 1, by: row.id}, select: "row.code < '`+bounds[1]+`'"`))
 		rows := change.Batch(nil).AppendSet(1, []byte("sale:{7}:18:a:1"), fmt.Appendf(nil, `{"id":1,"code":%q}`, bounds[0]))
 		actual, _ := loadPipeline(cfg.FindTable([]byte("v")).View, rows).ReadRow(new([]byte), []byte("v:all"))
 		assert.Equal(t, "[true]", string(actual), bounds)
@@ -223,15 +229,17 @@ func TestOrderAndSearchEqualThoseOfSQL(t *testing.T) {
 	for _, from := range salePatterns {
 		for expression, sqlExpression := range map[string]string{
 			"code > 'a0'": "code > 'a0'", "'a%3Ab' <= code": "'a:b' <= code", "code < 'a%253B'": "code < 'a%3B'", "code >= row.code": "true",
-			"start >= '18%3A30'": "start >= '18:30'", "code > start": "code > start::text", "max(code, 'a0')": "encode_part(greatest(code, 'a0'))",
+			"start >= '18%3A30'": "start >= '18:30'", "max(code, 'a0')": "encode_part(greatest(code, 'a0'))",
 			"min([code, 'a0'])": "encode_part(least(code, 'a0'))", "code matches '^a:'": "code ~ '^a:'", "code matches '^[^:]+$'": "code !~ ':'",
-			"code matches '^a%3A'": "code ~ '^a:'", "code matches '^20%'": "code ~ '^20%'", "lower(code) matches '^a.b$'": "code ~* '^a.b$'",
+			"code matches '^a%3A'": "code ~ '^a:'", "lower(code) matches '^a.b$'": "code ~* '^a.b$'",
 			"row.code matches '%3A'": "code ~ '%3A'", "code contains '3A'": "code ~ '3A'", "hasSuffix(code, 'Ab')": "code ~ 'Ab$'",
 			"code contains '%3A'": "code ~ ':'", "code startsWith '20%'": "code ~ '^20%'", "start startsWith '18%'": "start < '19:00'",
 			"start startsWith start[0:3]": "true", "start[0:indexOf(start, '%3A')]": "left(start::text, 2)", "split(start, '%')[0]": "left(start::text, 2)",
 			"row.due < '12:00:00+00'": "due < '12:00:00+00'", "row.due >= '19:00:00+01'": "due >= '19:00:00+01'",
 			"string(row.due) < '15:00:00+00'": "due::time < '15:00'", "split(row.email, '@')[1]": "split_part(email, '@', 2)",
-			"indexOf(lower(row.email), 'example')": "strpos(email, 'example') - 1", "indexOf(row.email, row.code)": "strpos(email, code) - 1",
+			"indexOf(lower(row.email), 'example')": "strpos(email, 'example') - 1",
+			"row.due < '15:00:00+00'":              "due < '15:00:00+00'", "row.due > '13:00:00+00'": "due > '13:00:00+00'",
+			"row.due < '23:15:00+00'": "due < '23:15:00+00'", "max(row.due, '15:00:00+00')": "greatest(due, '15:00:00+00')",
 		} {
 			expected := queryJSON(f.server, "SELECT json_agg("+sqlExpression+" ORDER BY id) FROM sales")
 			assert.Equal(t, expected, f.evaluateView(t, from, fmt.Sprintf("top: {limit: 9, by: -row.id}, select: %q", expression)), "from=%s %s", from, expression)
@@ -240,55 +248,23 @@ func TestOrderAndSearchEqualThoseOfSQL(t *testing.T) {
 		assert.Equal(t, queryJSON(f.server, "SELECT json_build_object('last', encode_part(max(code))) FROM sales"), f.evaluateView(t, from, "aggregate: {last: max(code)}"))
 	}
 	for expression, expectedCause := range map[string]string{
-		"row.due < '15:00:00+00'": "timetz", "row.due > '13:00:00+00'": "timetz", "row.due < '23:15:00+00'": "timetz",
-		"max(row.due, '15:00:00+00')": "timetz", "code matches '^20%OFF'": "its decoded value",
+		"code > start": "text cannot be compared with time", "indexOf(row.email, row.code)": "citext", "code matches '^20%OFF'": "for its escapes",
 	} {
 		row := f.evaluateView(t, salePattern, fmt.Sprintf("top: {limit: 9, by: -row.id}, select: %q", expression))
-		assert.True(t, viewlang.IsFailure([]byte(row)), expression)
 		assert.Contains(t, row, expectedCause, expression)
-	}
-}
-
-func TestOmittedKeyTextAndSearchFunctionsAreChecked(t *testing.T) {
-	t.Parallel()
-	f := newSaleFixture(t)
-	for _, test := range []struct {
-		from              string
-		refused, accepted []string
-	}{
-		{"receipt:<tag>:<day>:<id>", []string{"day == '2027-03-01'", "day >= '2027-03-01'", "day in ['2027-03-01']", "day == row.day", "tag == 'a0'"}, []string{"row.day == '2027-03-01'"}},
-		{"receipt:<code>:<store>:<day>:<id>", []string{"store == '7'", "day == '2027-3-1'"},
-			[]string{"code == '{a0' && code >= '{a' && store == '7}' && store != '' && trimSuffix(store, '}') == '7' && day == '2027-03-01' && day == row.day"}},
-		{"receipt:{<tag>}:<day>:<id>", nil, []string{"tag == 'a0:7' && day == '2027-03-01'"}},
-		{"parcel:<weight>:<day>:<start>:<id>", []string{"day == '2027-3-1'", "weight == '7'", "start == '18:00:00'"},
-			[]string{"weight == '7-kg' && weight >= '5' && day == '2027-03-01' && start == '18%3A00%3A00' && id == '1'"}},
-		{"shift:<hour>:<minute>:<id>", nil, []string{"hour == '18' && minute == '30' && id == '00-utc:2027-03-01:1'"}},
-		{salePatterns[1], []string{"store == '7'", "store > '5'"}, []string{"store == '{7}' && store > '{5' && store[1] == '7' && store == row.code && store == (row.slots[0].tag ?? 'none')"}},
-		{salePattern, []string{"indexOf(row.email, 'example') >= 0", "lastIndexOf(row.email, row.email) == 0", "split(row.email, 'x', 2)[0] == 'a'", "indexOf(code, ':') > 0"},
-			[]string{"indexOf(row.email, '@') > 0 && indexOf(string(row.email), 'E') > 0 && indexOf(row.email, row.day) < 0 && indexOf(row.code, ':') > 0"}},
-	} {
-		for _, condition := range test.refused {
-			_, script := f.checkView(t, test.from, fmt.Sprintf("where: %q", condition))
-			assert.Contains(t, script, "error: view v compares", "from=%s %s", test.from, condition)
-		}
-		for _, condition := range test.accepted {
-			_, script := f.checkView(t, test.from, fmt.Sprintf("where: %q", condition))
-			assert.NotContains(t, script, "view v", "from=%s %s", test.from, condition)
-		}
 	}
 }
 
 func TestNegativeInfinityRanksAsInSQL(t *testing.T) {
 	t.Parallel()
-	server := pgtest.StartServer(t)
-	cfg, err := config.Parse("test.yaml", []byte(`
+	f := newSaleFixture(t)
+	const configText = `
 paths: {all: {tables: [t, lowest, highest, extremes], budget: 5s}}
 postgres: {tables: [{from: t, key: "t:id"}]}
 views:
   lowest:   {from: "t:<id>", key: "lowest:all", top: {limit: 2, by: row.score, order: ascending}, select: int(id)}
   highest:  {from: "t:<id>", key: "highest:all", top: {limit: 2, by: "row.score ?? 0"}, select: int(id)}
-  extremes: {from: "t:<id>", key: "extremes:all", aggregate: {low: min(row.score), high: max(row.score)}}`))
-	require.NoError(t, err)
+  extremes: {from: "t:<id>", key: "extremes:all", aggregate: {low: min(row.score), high: max(row.score)}}`
 	const query = `WITH t AS (SELECT id - 1 id, score::%s FROM unnest('{%s}'::text[]) WITH ORDINALITY s (score, id) WHERE score IS NOT NULL)
 		SELECT json_build_array(ARRAY(SELECT id FROM t ORDER BY score, id LIMIT 2), ARRAY(SELECT id FROM t ORDER BY score DESC, id LIMIT 2),
 			json_build_object('low', min(score), 'high', max(score))) FROM t`
@@ -296,6 +272,8 @@ views:
 		"float8":           {`"-Infinity"`, `"-Infinity"`, `"-Infinity"`, "NULL", "NULL", "-1.5", "3", `"Infinity"`, `"NaN"`},
 		`text COLLATE "C"`: {`"-Infinity"`, `"-Infinity"`, "NULL", `""`, `"#1"`, `"-J"`, `"3"`},
 	} {
+		f.server.Execute("DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, score " + columnType + ")")
+		cfg := f.migrateViews(t, configText)
 		random, scores := rand.New(rand.NewPCG(1, 2)), []string{values[0], "NULL", "NULL", "NULL"}
 		var pipelines []*dataflow.Pipeline
 		for _, name := range []string{"lowest", "highest", "extremes"} {
@@ -317,7 +295,7 @@ views:
 				row, _ := pipeline.ReadRow(new([]byte), []byte(pipeline.View.Name+":all"))
 				actual = append(actual, string(row))
 			}
-			expected := queryJSON(server, fmt.Sprintf(query, columnType, strings.Join(scores, ",")))
+			expected := queryJSON(f.server, fmt.Sprintf(query, columnType, strings.Join(scores, ",")))
 			require.Equal(t, expected, "["+strings.Join(actual, ",")+"]", "type=%s scores=%v", columnType, scores)
 		}
 	}
