@@ -40,9 +40,7 @@ func loadDatabase(t *testing.T, server *pgtest.Server, mappings map[string]strin
 	findings, err := postgres.Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
 	require.NoError(t, err)
 	server.RunScript(catalog.FormatScript(findings))
-	hosts, err := postgres.ParseHosts(pgtest.FormatURL(server))
-	require.NoError(t, err)
-	d.conn, err = pgx.ConnectConfig(t.Context(), hosts[0])
+	d.conn, err = pgx.Connect(t.Context(), pgtest.FormatURL(server)+"&timezone=UTC")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = d.conn.PgConn().Conn().Close() })
 	var inspected *catalog.Catalog
@@ -58,7 +56,6 @@ func loadDatabase(t *testing.T, server *pgtest.Server, mappings map[string]strin
 			require.NoError(t, inspected.Config.FindTable([]byte(table)).CheckKey([]byte(key)))
 		}
 	}
-	d.queryTexts("SET search_path = public")
 	return d
 }
 
@@ -70,7 +67,11 @@ func (d *database) queryTexts(sql string) [][][]byte {
 
 func (d *database) readRows(shape *catalog.Shape) map[string]string {
 	rows := map[string]string{}
-	for _, texts := range d.queryTexts(shape.FormatQuery()) {
+	var names []string
+	for _, column := range shape.Columns {
+		names = append(names, catalog.QuoteName(column.Name))
+	}
+	for _, texts := range d.queryTexts("SELECT " + strings.Join(names, ", ") + " FROM " + shape.From) {
 		fields := make([]catalog.Field, len(shape.Columns))
 		for i := range fields {
 			fields[i].Text = texts[i]

@@ -27,6 +27,7 @@ type viewGenerator struct {
 	lookups []*mappedTable
 	// from is the pattern of the next view, and filterSQL selects the facts that its input has.
 	from, filterSQL string
+	namesLanguage   bool
 }
 
 func findColumnType(name string) *columnType {
@@ -39,6 +40,14 @@ func generateCase(random *rand.Rand, facts, lookups []*mappedTable) *viewCase {
 	isUntyped := g.hasChance(25)
 	g.viewCase.isUntyped, g.expressionGenerator.isUntyped = isUntyped, isUntyped
 	g.readFacts(selectRandom(random, facts))
+	if !isUntyped {
+		// `collate` orders all the text of a view, so its columns must have one collation.
+		g.namesLanguage = g.hasChance(20)
+		g.names = slices.DeleteFunc(g.names, func(name operand) bool {
+			family := name.column.family
+			return !g.namesLanguage && family == "collated" || g.namesLanguage && (family == "text" || family == "padded")
+		})
+	}
 	if g.isStacked = g.hasChance(25); g.isStacked {
 		g.addLowerProjection()
 	}
@@ -77,17 +86,10 @@ func (g *viewGenerator) addView(name, format string, arguments ...any) {
 	if !g.viewCase.isUntyped && strings.Contains(fields, "row.details") {
 		fields += ", members: {row: {details: {cents: number, optional label: text}}}"
 	}
-	usesCollation := slices.ContainsFunc(g.names, func(name operand) bool {
-		return name.column.family == "collated" && slices.Contains(strings.FieldsFunc(fields[len(g.from):], isOutsideName), name.text)
-	})
-	if !g.viewCase.isUntyped && usesCollation {
+	if g.namesLanguage {
 		fields += ", collate: en"
 	}
 	g.views[name] = fields
-}
-
-func isOutsideName(character rune) bool {
-	return character != '.' && character != '_' && (character < 'a' || character > 'z')
 }
 
 // addLowerProjection makes the next view read a view that has one expression in its key, and two as its fields.

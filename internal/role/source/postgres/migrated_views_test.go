@@ -66,7 +66,7 @@ func newSaleFixture(t *testing.T) *saleFixture {
 	f.server.Execute(saleSchema)
 	hosts, err := ParseHosts(pgtest.FormatURL(f.server))
 	require.NoError(t, err)
-	f.conn, err = pgx.ConnectConfig(t.Context(), hosts[0])
+	f.conn, err = connectSQL(t.Context(), hosts[0])
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = f.conn.PgConn().Conn().Close() })
 	for _, pair := range pgtest.Query[[][]string](f.server, saleRowQuery) {
