@@ -120,6 +120,10 @@ func (g *expressionGenerator) generateComputation(left, right operand) operand {
 	switch family := left.column.family; {
 	case family == "number" && !left.isInexact && !right.isInexact:
 		formats = [][2]string{{"(%s + %s)", "(%s::numeric + %s)"}, {"(%s * %s)", "(%s::numeric * %s)"}, {"abs(%s - %s)", "abs(%s::numeric - %s)"}}
+		if g.isUntyped && left.hasKeyPart && right.hasKeyPart {
+			// cd0fa5f concatenates two key parts.
+			formats = formats[1:]
+		}
 	case family == "text" && g.isUntyped:
 		// A concatenation of cd0fa5f keeps the escapes of a key part, which SQL does not have.
 		formats = [][2]string{{"trim(%s)%.0s", "btrim(%s)%.0s"}}

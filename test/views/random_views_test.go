@@ -125,6 +125,9 @@ func (d *database) compareCase(c *viewCase) (result outcome, detail string) {
 			return outcomeWrong, fmt.Sprintf("key=%q actual=%s expected=%s%s", key, value, expected[key], expectedGroups)
 		}
 	}
+	if result == outcomeEqual && len(actual) < len(expectedGroups) && built[0].GetFailureCount()+built[1].GetFailureCount() > 0 {
+		result, detail = outcomeRowRefused, "a row: the key of its group cannot be computed"
+	}
 	if expectedGroups != nil && result == outcomeEqual && len(actual) != len(expectedGroups) {
 		return outcomeWrong, fmt.Sprintf("actual=%v expected=%v", actual, expectedGroups)
 	}

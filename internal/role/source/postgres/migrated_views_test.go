@@ -263,7 +263,7 @@ paths: {all: {tables: [t, lowest, highest, extremes], budget: 5s}}
 postgres: {tables: [{from: t, key: "t:id"}]}
 views:
   lowest:   {from: "t:<id>", key: "lowest:all", top: {limit: 2, by: row.score, order: ascending}, select: int(id)}
-  highest:  {from: "t:<id>", key: "highest:all", top: {limit: 2, by: "row.score ?? 0"}, select: int(id)}
+  highest:  {from: "t:<id>", key: "highest:all", top: {limit: 2, by: "row.score ?? '0'"}, select: int(id)}
   extremes: {from: "t:<id>", key: "extremes:all", aggregate: {low: min(row.score), high: max(row.score)}}`
 	const query = `WITH t AS (SELECT id - 1 id, score::%s FROM unnest('{%s}'::text[]) WITH ORDINALITY s (score, id) WHERE score IS NOT NULL)
 		SELECT json_build_array(ARRAY(SELECT id FROM t ORDER BY score, id LIMIT 2), ARRAY(SELECT id FROM t ORDER BY score DESC, id LIMIT 2),
