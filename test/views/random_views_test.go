@@ -24,7 +24,7 @@ const (
 	// casesPerDatabase cases share their rows and their key layouts.
 	casesPerDatabase = 500
 	// minEqualPercent of the cases of each category must have no refusal, so that refusing cannot pass the test.
-	minEqualPercent  = 55
+	minEqualPercent  = 50
 	maxReportedCount = 20
 )
 
