@@ -224,7 +224,7 @@ func (r *restoreRun) writeRows(ctx context.Context, cluster *fleet.Fleet, restor
 	// Restore makes the source refuse the configuration if another run has finished meanwhile.
 	start := settings.Change{Restore: &config.Restore{IsRunning: true}, IsForced: true}
 	if !r.KeepConfig {
-		start.ConfigText = &r.header.ConfigText
+		start.ConfigText, start.UntypedViews = &r.header.ConfigText, r.header.ListUntypedViews()
 	}
 	if err := cluster.Apply(ctx, start); err != nil {
 		return err
