@@ -71,7 +71,8 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.JSON {
-		err = printJSON(map[string]any{"findings": append([]diagnosis.Finding{}, fleet.Findings...), "paths": fleet.Paths, "rates": fleet.Rates, "nodes": statuses})
+		err = printJSON(map[string]any{"findings": append([]diagnosis.Finding{}, fleet.Findings...), "paths": fleet.Paths, "rates": fleet.Rates,
+			"missing_members": fleet.ListMissingMembers(), "nodes": statuses})
 	} else {
 		err = printFleet(os.Stdout, fleet, statuses, c.All, c.Node)
 	}
@@ -126,6 +127,9 @@ func printFleet(output io.Writer, fleet *diagnosis.Fleet, statuses []node.Status
 	}
 	table.printLine("\n%d of %d nodes are ready. Leader: %s. Escalations: %.0f/s of %d. Refused keys: %.0f/s.",
 		readyCount, len(statuses), cmp.Or(fleet.DescribeLeader(), "none"), fleet.Rates.Escalations, fleet.Config.Escalation.MaxRate, fleet.Rates.RefusedKeys)
+	for _, member := range fleet.ListMissingMembers() {
+		table.printLine("Note: %s", member)
+	}
 	table.printFindings(fleet.Findings)
 	return table.Flush()
 }

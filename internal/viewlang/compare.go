@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/expr-lang/expr/ast"
@@ -137,6 +138,11 @@ func (c *compiler) compileMembership(n *ast.BinaryNode) *program {
 	}
 	switch collection.kind {
 	case kindArray:
+		// A list of several types has elements of any type, which would hide one that never matches.
+		for i := range collection.items {
+			_, _, err := c.prepareEquality(left.valueType, collection.findMember(strconv.Itoa(i)).valueType)
+			c.reportOperands(n, err, n.Left)
+		}
 		element, unify := collection.unifyElements()
 		convertLeft, convertElement, err := c.prepareEquality(left.valueType, element)
 		c.reportOperands(n, err, n.Left)

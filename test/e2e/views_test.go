@@ -28,7 +28,7 @@ paths:
   refused:   {tables: [brand_prices], budget: 2s, policy: refuse}
 views:
   sold_out:
-    members: {row: {optional quantity: any}}
+    members: {row: {optional quantity: any, optional quantty: any}}
     from: stock:{<store>}:<sku>
     where: row.quantity == 0
     key: sold_out:{<store>}:<sku>
@@ -44,7 +44,7 @@ views:
     key: brand_prices:<row.brand>
     aggregate: {n: count(), total: sum(row.cents), low: min(row.cents), high: max(row.cents)}
   cheapest:
-    members: {row: {optional cents: any}}
+    members: {row: {optional cents: any, optional cent: any}}
     from: price:{<store>}:<sku>
     key: cheapest:{<store>}
     top: {limit: 2, by: row.cents, order: ascending}
@@ -107,6 +107,11 @@ func TestViewsOfEveryKindFollowWritesStallsAndRestarts(t *testing.T) {
 		"listing:{b}:x": `{"cents":0.2,"brand":"acme"}`, "listing:{a}:z": `{"cents":500,"brand":null}`,
 		"card:untagged": fmt.Sprintf(`{"price":"text","price_version":%d,"stock":null,"stock_version":0}`, index),
 	})
+	// A cache computes sold_out, and builders maintain cheapest.
+	status, _ := c.runCommand("status")
+	require.Contains(t, status, "view sold_out reads the JSON member row.quantty,")
+	require.Contains(t, status, "view cheapest reads the JSON member row.cent,")
+	require.Equal(t, 2, strings.Count(status, "JSON member"), status)
 	poller.WaitUntil(t, "the row error was counted", func() bool {
 		return strings.Contains(fetchMetrics(t, c.listNodes("view")[0]), `freshpath_view_row_errors_total{reason="expression",view="listing"} 1`)
 	})

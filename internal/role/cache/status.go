@@ -36,6 +36,7 @@ func (c *Cache) GetStatus() environment.Status {
 	status.Details = map[string]any{
 		"streams": streams, "entry_count": statistics.EntryCount, "resident_bytes": statistics.ResidentBytes,
 	}
+	status.Details["optional_members"] = current.listOptionalMembers()
 	if c.awaitsSettings.Load() {
 		status.IsReady, status.Details["waiting_for"] = false, "the cluster's settings"
 	}
@@ -61,6 +62,17 @@ func (d *dataset) getWindowBytes() int {
 	d.store.Lock()
 	defer d.store.Unlock()
 	return d.rows.GetWindowBytes()
+}
+
+// listOptionalMembers returns the viewlang.MemberPresence of the rows that the cache has computed, by view.
+func (l *layout) listOptionalMembers() map[string]map[string]bool {
+	members := map[string]map[string]bool{}
+	for _, table := range l.config.Tables {
+		if table.View != nil && table.View.IsComputedOnRead() {
+			members[table.Name] = table.View.ComputedMembers.ListMembers()
+		}
+	}
+	return members
 }
 
 // GetBaseAge returns the age of the stream of the base tables.
