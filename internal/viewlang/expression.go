@@ -230,6 +230,8 @@ func (c *compiler) compileBinary(n *ast.BinaryNode) *program {
 		return c.compileEquality(n)
 	case "in":
 		return c.compileMembership(n)
+	case "..":
+		return c.compileCall(n, binaryOperators[n.Operator], n.Left, n.Right).cloneWithType(newArrayType(numberType))
 	default:
 		return c.compileCall(n, binaryOperators[n.Operator], n.Left, n.Right)
 	}

@@ -200,7 +200,16 @@ func (v jsonValue) extractMember(name string) (jsonValue, error) {
 			container.ForEachRaw(func(_, value string) bool { member, index = value, index-1; return index >= 0 })
 		}
 	}
-	return parseValue(member), nil
+	return classifyValue(member), nil
+}
+
+// classifyValue is parseValue for text without white space around it. It parses no number and no string.
+func classifyValue(text string) jsonValue {
+	if text == "" {
+		return jsonValue{}
+	}
+	kinds := [...]gjson.Type{gjson.Number, gjson.String, gjson.JSON, gjson.JSON, gjson.True, gjson.False, gjson.Null}
+	return jsonValue{text: text, kind: kinds[1+strings.IndexByte(`"{[tfn`, text[0])]}
 }
 
 // decodeOperand converts value to an operand, and counts its nested values in elementCount.
