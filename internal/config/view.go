@@ -120,6 +120,9 @@ func (b *builder) linkView(view *View) {
 	}
 	digest := sha256.Sum256(text)
 	view.Fingerprint = hex.EncodeToString(digest[:12])
+	if view.isComputedOnRead = view.Refusal != ""; view.isComputedOnRead {
+		return
+	}
 	view.CanEscalate = view.HasKnownInputKeys() && len(view.InputViews) == 0
 	view.isComputedOnRead = view.CanEscalate && !slices.ContainsFunc(view.BaseTables, func(name string) bool { return !view.IsPartitionedBy(name) })
 }

@@ -39,7 +39,7 @@ views:
 			poller.WaitUntil(t, "key="+key+" had an outcome", func() bool {
 				_, err = session.Get(t.Context(), key)
 				// A refusal ends a few commits after its cause.
-				return err == nil || isBlocked && strings.Contains(err.Error(), "does not fit the types")
+				return err == nil || isBlocked && strings.Contains(err.Error(), "nondeterministic collation")
 			})
 			require.Equal(t, isBlocked && i >= firstJoinedIndex, err != nil, "key=%s err=%v", key, err)
 		}

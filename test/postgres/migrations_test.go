@@ -45,7 +45,7 @@ const migrationConfig = `    - {from: stores, key: "store:id"}
 views:
   store_name:  {from: "store:<id>", key: "store_name:<id>", select: row.name}
   unit_total:  {from: "product:<id>", key: "unit_total:<row.unit>", aggregate: {cents: sum(row.cents)}}
-  price_total: {from: "price:{<store>}:<sku>", key: "price_total:{<store>}", aggregate: {cents: sum(row.cents)}}
+  price_total: {from: "price:{<store>}:<sku>", key: "price_total:{<store>}", members: {row: {optional cents: any}}, aggregate: {cents: sum(row.cents)}}
 `
 
 // migrationRun is the Betterfield mix, with SQL writes, beside tables that are migrated.
@@ -160,7 +160,7 @@ func (r *migrationRun) runEvents(executable string) {
 	require.NoError(r.t, writer.Rollback(r.t.Context()))
 	runSQL("RENAME of a column that a view reads", "ALTER TABLE stores RENAME name TO title", true, map[string]string{"store:1": `{"id":1,"title":"store","city":null,"zone":null}`})
 	_, err = r.newSession().Get(r.t.Context(), "store_name:1")
-	assert.ErrorContains(r.t, err, `view store_name reads the field "name", which is no mapped column`)
+	assert.Regexp(r.t, `does not fit the types|row has no field "name"`, err)
 
 	runSQL("ADD VALUE, SET STATISTICS, SET DEFAULT and a column GRANT",
 		"ALTER TYPE unit ADD VALUE 'kg'; ALTER TABLE products ALTER cents SET STATISTICS 500, ALTER cents SET DEFAULT 0; GRANT SELECT (cents) ON products TO PUBLIC", false, listProducts(1))

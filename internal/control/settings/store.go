@@ -178,7 +178,7 @@ func (s *Store) publish(previous *Document, next *revision, configuration *confi
 		s.configAdoptedAt.Store(int64(env.Clock.Now()))
 	}
 	if configuration != env.Config.Load() {
-		if previous.IsProvisional() && previous.ConfigText != "" {
+		if previous.IsProvisional() && previous.ConfigText != "" && previous.ConfigText != next.ConfigText {
 			env.Logger.Warn("the cluster's stored configuration replaces this node's file; `freshpath config apply` changes it")
 		}
 		env.Config.Store(configuration)

@@ -28,7 +28,7 @@ func (t *tableRead) startComputation() {
 	// Inputs that have to be escalated are all read at one index.
 	isEscalated := !t.isOnTarget(t.progress.Newest.Moment) && !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots)
 	for i := range t.tasks {
-		if item := t.tasks[i].item; item.State == lookup.StatePending || isEscalated {
+		if item := t.tasks[i].item; !t.route.applyViewRefusal(item) && (item.State == lookup.StatePending || isEscalated) {
 			r.postponed = append(r.postponed, item)
 		}
 	}

@@ -115,6 +115,15 @@ func (s *tableState) describeBuilderFailure() string {
 	return ""
 }
 
+// applyViewRefusal reports whether it has refused item, because the definition of its view does not compile.
+func (r *tableRoute) applyViewRefusal(item *lookup.Item) bool {
+	if r.View.Refusal != "" {
+		item.RefuseWithCode(lookup.CodeRowFailed, r.View.Refusal)
+		r.counters.add(0, counterRefusals+int(lookup.CodeRowFailed), 1)
+	}
+	return r.View.Refusal != ""
+}
+
 // refuseFailedRow refuses an item whose value stands for a row that could not be computed or converted. It
 // marks an absent one invalid if no row can have its key.
 func (r *tableRoute) refuseFailedRow(item *lookup.Item) {

@@ -129,6 +129,7 @@ func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
 			continue
 		}
 		if state.route.isComputed {
+			state.route.applyViewRefusal(item)
 			continue
 		}
 		reservedBytes = 0
