@@ -14,7 +14,7 @@ func TestClusterStartsWithAViewThatNeedsARepair(t *testing.T) {
 paths: {prices: {tables: [price, brand, brands], budget: 30s}}
 views:
   brand: {from: "price:<sku>", key: "brand:<row.brand>", aggregate: {n: count()}, members: {row: {optional brand: any}}}
-  brands: {from: "brand:<name>", key: "brands:all", aggregate: {n: count()}, members: {row: {optional brand: any}}}
+  brands: {from: "brand:<name>", key: "brands:all", aggregate: {n: count()}}
 `
 	for name, commandLine := range map[string]string{
 		"failed row":   `set price:a {"brand":["a","b"]}`,

@@ -54,13 +54,13 @@ func TestConnectorFailuresAreNamedAndFireAlerts(t *testing.T) {
 	waitForValues(t, session, notes)
 	renameColumn("note TO remark")
 	waitForValue(t, session, "order:1", `{"id":1,"remark":"a"}`)
-	waitForOutput(t, c, "status", `(?s)notes +refused.*orders +fresh.*table blocked: note on source-r1-0: view note reads the field "note", which is no mapped column of table public.orders`)
+	waitForOutput(t, c, "status", `(?s)notes +refused.*orders +fresh.*table blocked: note on source-r1-0: the definition of view note needs an edit.*row has no field "note"`)
 	for key := range notes {
 		// The stream of a view can still be within the reload, which is another cause.
 		poller.WaitUntil(t, key+" was refused for its column", func() bool {
 			_, err := session.Get(t.Context(), key)
 			require.Error(t, err, "key=%s", key)
-			return regexp.MustCompile("no mapped column of table order|has a failed input row").MatchString(err.Error())
+			return regexp.MustCompile(`row has no field "note"`).MatchString(err.Error())
 		})
 	}
 	renameColumn("remark TO note")

@@ -24,7 +24,7 @@ views:
   computed: {from: "child:{<code>}", join: {j: "parent:{<code>}"}, key: "computed:{<code>}", select: j.n}
   built: {from: "child:{<code>}", join: {j: "parent:{<row.code>}"}, key: "built:{<code>}", select: j.n}
   above: {from: "built:{<code>}", key: "above:{<code>}"}
-  unjoined: {from: "child:{<code>}", key: "unjoined:{<code>}", aggregate: {n: count()}}`)
+  unjoined: {from: "child:{<code>}", key: "unjoined:{<keyText(code)>}", aggregate: {n: count()}}`)
 	options := newClusterOptions(t, executable, localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1}, cfg, pgtest.FormatURL(server))
 	cluster := testcluster.Start(t, options)
 	client := dialCluster(t, cluster)
