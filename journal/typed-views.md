@@ -1,0 +1,117 @@
+# Types for views
+
+## Problem
+Builders and caches evaluated JSON and percent-encoded key text without column types. About 2,700 lines inferred, from
+spellings and from the shape of an expression, where a key part had to be decoded or respelled. Each rule left another
+case. Of 1,000 random conditions on cd0fa5f, 41 silently differed from PostgreSQL, such as `lower(code) != 'a:b'`.
+
+## Options
+The first four rows are from a model-labelled review before the rewrite.
+
+| option | result |
+| --- | --- |
+| The inference of cd0fa5f | 497 conditions equal to SQL, 41 wrong, 181 rejected, 281 with a failed row. |
+| A typed checker on Expr's syntax tree, **chosen** | A prototype of 230 lines: 677 equal, 0 wrong, 61 rejected, 262 with a failed row. |
+| Expr's checker, or CEL | Expr's accepts `(integer ?? '0') == '1'`. CEL adds 14.4 MB, and has no decimals and no `??`. |
+| SQL as the language | No parser that builds without cgo checks types, so it needs the same core. A literal translation of `==` changed 66 results. |
+
+### Where a value is decoded
+The prototype decoded every value when it read it. That changes right rows: `select: {sku: sku}` has always given `"7"`,
+and `<code>` in an output key `a%3Ab`. So a type also has an *encoding*. A copy keeps it, through arrays, objects and
+stacked views, and the compiler inserts a decoder before each operator. A constant is converted once.
+
+The first rule for `code ?? 'x:y'` decoded the key part if the literal needed an escape. The output then depended on the
+literal's text. Now the literal is encoded.
+
+### What needs `string()`
+The plan was to require it wherever a value that is not text meets a text operator. But `row.placed_at[:10]` is the usual
+way to group by day, it has one meaning, and `string(null)` is not null. Text operators therefore take any value that is
+stored as a string. Only what has two meanings is a mistake: `store + id`, or a key part that is a number beside untyped JSON.
+
+### Where members are declared
+For each view, not for each table. A table's declaration would be shorter where views share members, but an edit would
+change and rebuild all of them, the default views too. A migration would also have to trace a member through stacked views
+to its table. YAML anchors remove the repetition.
+
+### Keys that split in two ways
+A view's key adds no escapes, so `<row.name>:<id>` is ambiguous if a name has a colon.
+
+| option | result |
+| --- | --- |
+| Escape the separators | Changes the keys that applications read. |
+| Escape them only between the stages of a builder | Not built. It changes hash tags and the order of ties, and prevents the prefix mapping by which a projection stores no groups. |
+| Reject such a layout below another view | Rejects nearly every stacked view with two text parts. |
+| Split by the types of the parts, and let the view below check that this returns its values, **chosen** | `<day>-<id>` and `a:b:7` work. A join compares the boundaries, which travel with the row. Only a pattern that needs a boundary between two ambiguous texts is refused. |
+
+The first search for the alignment of a pattern accepted `price:<id>` as `{store}:` followed by an empty constant, and then
+matched no row. A constant now needs the table's literals on both sides.
+
+## Cost
+- A join to a key of floating-point numbers or of `numeric` without a scale is now a mistake. Builders kept alias rows for it.
+  A view with `<float(rate)>` in its key replaces those.
+- A view that reads JSON members needs `members`.
+- The estimate was 1,200 to 1,500 new lines. The new files have about 3,400, of which some moved from older ones. Much of the rest keeps
+  the bytes and the patterns of existing views.
+
+Speed is that of cd0fa5f. The table has this version's rate over that of cd0fa5f, in `BenchmarkApply` at 1 M rows and
+500,000 changes. The two ran at once on two cores each of a busy machine, and swapped cores in each of five rounds.
+
+| view | changes for each CPU second | backfill |
+| --- | --- | --- |
+| `card` | 0.96, 1.02, 0.94, 0.89, 0.84 | 1.19, 1.05, 1.19, 1.11, 1.12 |
+| `aisle_stock` | 1.04, 1.00, 1.07, 1.03, 1.05 | 1.03, 1.04, 1.03, 1.06, 1.09 |
+| `open_orders` | 1.19, 1.09, 0.88, 1.04, 1.04 | 1.07, 1.12, 1.19, 1.06, 1.15 |
+| `best_sellers` | 1.03, 1.03, 0.99, 1.06, 0.98 | 1.06, 1.05, 1.03, 1.05, 1.08 |
+
+With 2.5 M changes `card` had 0.98 and 1.03. Its benchmark has an optional member that no row has, so every row is searched
+for it. Three earlier rounds, one binary after the other, had medians of 0.61 to 0.88, but cd0fa5f alone varied by a factor
+of 1.6 in them. They preceded `classifyValue`, which removed a second parse of each member (`gjson.Parse` had 9% of an
+evaluation). Even then one evaluation, as the median of 25 alternate runs, took 0.86 to 1.02 of the old time in seven views,
+two of them on PostgreSQL.
+
+## Declarations in the reproductions of earlier bugs
+These scripts needed `members`, and no other change.
+
+```diff
+--- history/known-13-unkeyed-view-input/run
++    members: {row: {optional aisle: any, optional quantity: any}}
+--- libraries/yaml-drops-negation/run
++    members: {row: {optional is_recalled: any}}
+--- views/backfill-of-join-on-aggregate-is-quadratic/run
++    members: {row: {optional cents: any}}
++    members: {row: {optional cents: any}}
+--- views/burst-of-fan-outs-blocks-view-reads/run
++    members: {row: {optional cents: any, optional zone: any}, zone: {optional markup: any}}
+--- views/chained-comparison-is-rejected/run
+-        view = {"from": "price:<id>", "key": "band:<id>", "where": expression}
++        view = {"from": "price:<id>", "key": "band:<id>", "where": expression, "members": {"row": {"optional cents": "any", "optional is_sale": "any"}}}
+--- views/computed-view-read-blocks-other-tables/run
++    members: {row: {items: [{optional p: any, optional q: any}]}}
+--- views/dropped-view-ignores-config-apply/run
++    members: {row: {optional barcode: any}}
+--- views/equality-fails-on-inferred-type/run
++    members: {row: {optional is_member: any, optional is_guest: any, optional items: any}}
++    members: {row: {optional is_member: any, optional is_guest: any, optional items: any}}
+--- views/exact-result-refused-by-aggregate/run
++    members: {row: {optional stars: any, optional age_days: any}}
++    members: {row: {optional stars: any, optional age_days: any}}
++    members: {row: {optional stars: any, optional age_days: any}}
+--- views/failed-row-omitted-from-view-above/run
++    members: {row: {optional sku: any, optional quantity: any, optional unit_cents: any}}
+--- views/fan-out-ignores-builder-memory-limit/run
++    members: {row: {optional brand: any, optional barcode: any}}
+--- views/full-disk-prevents-backfill/run
++    members: {row: {optional quantity: any}}
+--- views/large-view-change-stalls-base-tables/run
+-    "views": {name: {"from": "p:<sku>", "join": {"r": "rate:<row>"}, "key": f"{name}:<sku>", "select": "r.v"} for name in VIEW_NAMES},
++    "views": {name: {"from": "p:<sku>", "join": {"r": "rate:<row>"}, "key": f"{name}:<sku>", "select": "r.v", "members": {"r": {"optional v": "any"}}} for name in VIEW_NAMES},
+--- views/missing-nested-field-is-error/run
++    members: {row: {optional items: [{optional discount: {optional cents: any}}], optional events: [{optional delivery: {optional status: any}}]}}
++    members: {row: {optional items: [{optional discount: {optional cents: any}}], optional events: [{optional delivery: {optional status: any}}]}}
+--- views/rank-truncated-at-18-digits/run
++    members: {row: {optional p: any}}
++    members: {row: {optional p: any}}
+--- views/string-slice-splits-characters/run
++    members: {row: {optional name: any}}
++    members: {row: {optional name: any}}
+```
