@@ -46,8 +46,9 @@ func TestLeadingNegationIsRefusedInFileAndAppliedInStoredConfiguration(t *testin
 func TestTypeErrorIsRefusedInFileAndLoadsInStoredConfiguration(t *testing.T) {
 	for source, expected := range map[string]string{
 		"id == 5": "column 4: text cannot be compared with number", "id * 2": "an operand has the type text, expected a number", "upper(1)": "expected a string",
-		"id in [1, 2]": "cannot be compared", "id not in [1, 3]": "cannot be compared", "any([1, 2], (#) == id)": "cannot be compared",
-		"len(row.a) && true": "expected a boolean", "all(row.a, 1)": "expected a boolean", "last()": "does not take 0 arguments", "map(row.a,#x)": "unknown name #x",
+		"id in ['1', 2]": "cannot be compared", "id not in 1..3": "cannot be compared",
+		"any([1, 2], (#) == id)": "cannot be compared",
+		"len(row.a) && true":     "expected a boolean", "all(row.a, 1)": "expected a boolean", "last()": "does not take 0 arguments", "map(row.a,#x)": "unknown name #x",
 	} {
 		content := viewFileStart + viewMembers + "select: " + source
 		require.ErrorContains(t, loadText(t, content), expected, source)

@@ -231,6 +231,12 @@ func TestViewAboveReadsTypesOfViewBelow(t *testing.T) {
 	})
 }
 
+func TestPartWithoutValueOfItsTypeFailsItsRow(t *testing.T) {
+	_, below, _ := compileView(t, "from: t:<day>\nkey: v:<day>-<1>", map[string]*Schema{"t": buildSchema("t:<date>")})
+	below.key.literals[0] = "t:"
+	requireSelections(t, "from: t:<day>-<n>", below, "t:soon-1", "1", map[string]string{"day < day": "error: not a date"})
+}
+
 func TestGroupNeedsOneSpellingForEachValue(t *testing.T) {
 	inputs := map[string]*Schema{"t": buildSchema("t:<numeric>", "email citext", "wait interval", "price money")}
 	for placeholder, isValid := range map[string]bool{

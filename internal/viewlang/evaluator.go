@@ -78,7 +78,7 @@ func (e *Evaluator) PredictOutputKey() (outputKey []byte, isKnown bool) {
 // renderOutputKey sets e.key and e.boundaries.
 func (e *Evaluator) renderOutputKey() error {
 	key, missed, err := e.definition.key.render(e.key[:0], e)
-	if e.key = key; missed&e.Consumer.requiredBoundaries == 0 && (missed != allBoundaries || !e.Consumer.splitsKeys) {
+	if e.key = key; missed&e.Consumer.requiredBoundaries == 0 {
 		return err
 	}
 	// The known part of the key precedes the first value whose end is missed.

@@ -32,19 +32,19 @@ func listBoundaries(partIndex, partCount int) (outer, inner BoundarySet) {
 type Consumer struct {
 	// isView says that failures keep their known fields, and rows their boundaries. See StripKnownFields.
 	isView bool
-	// splitsKeys says that it matches the keys with their layout, and comparesBoundaries that it joins on that.
-	splitsKeys, comparesBoundaries bool
+	// comparesBoundaries says that it joins on the parts of the keys.
+	comparesBoundaries bool
 	// requiredBoundaries are those that it must find in each key.
 	requiredBoundaries BoundarySet
 }
 
 // DescribeUse returns the view, which has the consumer above, as the consumer of the view called table.
 func (d *Definition) DescribeUse(table string, above Consumer) Consumer {
-	consumer := Consumer{isView: true, splitsKeys: table == d.FromTable && d.from.layout != nil}
+	consumer := Consumer{isView: true}
 	consumer.comparesBoundaries = slices.ContainsFunc(d.Joins, func(join Join) bool {
 		return join.Table == table && join.key.layout.isAmbiguous
 	})
-	if consumer.splitsKeys {
+	if table == d.FromTable {
 		if consumer.requiredBoundaries = d.readBoundaries; above.comparesBoundaries || above.requiredBoundaries != 0 {
 			consumer.requiredBoundaries |= d.copiedBoundaries
 		}
@@ -62,21 +62,15 @@ func (e *Evaluator) findBoundaries(layout *keyLayout, key string) (missed Bounda
 	if !hasSeparator {
 		return 0
 	}
-	parts, isMatch := layout.splitKey(make([]string, 0, maxPlaceholderCount), key)
+	parts, _ := layout.splitKey(make([]string, 0, maxPlaceholderCount), key) // key has all literals.
 	for i, end := range e.partEnds {
-		if !isMatch || sumLengths(layout.literals[:i+1])+sumLengths(parts[:i+1]) != end {
+		if sumLengths(layout.literals[:i+1])+sumLengths(parts[:i+1]) != end {
 			missed |= 1 << i
 			e.boundaries = codec.AppendUint(codec.AppendUint(e.boundaries, i), end)
 		}
 	}
-	if !isMatch {
-		return allBoundaries
-	}
 	return missed
 }
-
-// allBoundaries is missed in a key that matches no pattern.
-const allBoundaries = ^BoundarySet(0)
 
 // AttachBoundaries returns the output row value as another view must receive it.
 func AttachBoundaries(value, boundaries []byte) []byte {

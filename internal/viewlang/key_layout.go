@@ -44,7 +44,7 @@ func (l *keyLayout) isUntyped() bool {
 }
 
 // splitKey appends the parts of key. Each ends at the first occurrence of its separator that gives all parts a value of
-// their type.
+// their type. Without one it ends at the first, so that a row with an invalid part fails, and is not omitted.
 func (l *keyLayout) splitKey(parts []string, key string) (_ []string, isMatch bool) {
 	remaining, hasPrefix := strings.CutPrefix(key, l.literals[0])
 	if !hasPrefix || len(l.parts) == 0 {
@@ -53,7 +53,9 @@ func (l *keyLayout) splitKey(parts []string, key string) (_ []string, isMatch bo
 	remaining, isMatch = strings.CutSuffix(remaining, l.literals[len(l.parts)])
 	if l.isAmbiguous && isMatch {
 		attemptCount := 0
-		return l.searchParts(parts, remaining, 0, &attemptCount)
+		if found, isFound := l.searchParts(parts, remaining, 0, &attemptCount); isFound {
+			return found, true
+		}
 	}
 	for i := 1; i < len(l.parts) && isMatch; i++ {
 		var part string

@@ -52,7 +52,7 @@ func (m *Mistake) addRepair(operand ast.Node, t *valueType) {
 
 func (t *valueType) describeCopyOnly() error {
 	if t.span == nil {
-		return errors.New("the value can be text or JSON, so it can only be copied")
+		return errors.New("the value can be text or JSON, or has too many possible types, so it can only be copied")
 	}
 	return fmt.Errorf("the placeholder holds %q and not one column, so it can only be copied; "+
 		"give the pattern all the text of its table's keys, or apply keyText()", strings.Join(t.span.literals, "<…>"))
