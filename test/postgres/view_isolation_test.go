@@ -35,7 +35,7 @@ views:
   listing:
     from: "price:{<store>}:<sku>"
     join: {product: "product:<row.product>"}
-    members: {row: {optional product: any, optional cents: any}}
+    members: {row: {optional product: any, optional cents: any}, product: {optional rate: any}}
     where: row.product != null
     key: "listing:{<store>}:<sku>"
     select: {product: row.product, cents: row.cents * product.rate}
