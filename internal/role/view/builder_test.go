@@ -139,7 +139,7 @@ const copyViewYAML = `
 paths:
   prices: {tables: [price, stock, card, copy], budget: 5s, policy: escalate}
 views:
-  copy: {from: "price:<id>", key: "copy:{t}<id>", select: %s}
+  copy: {from: "price:<id>", key: "copy:{t}<id>", select: %s, members: {row: {cents: number, unit: number}}}
 `
 
 func TestAddedViewIsRefusedUntilCaughtUp(t *testing.T) {
