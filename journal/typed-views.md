@@ -85,6 +85,8 @@ These scripts needed `members`, and no other change.
 --- views/chained-comparison-is-rejected/run
 -        view = {"from": "price:<id>", "key": "band:<id>", "where": expression}
 +        view = {"from": "price:<id>", "key": "band:<id>", "where": expression, "members": {"row": {"optional cents": "any", "optional is_sale": "any"}}}
+--- views/computed-view-inputs-count-as-values/run
++    members: {store: {optional rate: any}}
 --- views/computed-view-read-blocks-other-tables/run
 +    members: {row: {items: [{optional p: any, optional q: any}]}}
 --- views/dropped-view-ignores-config-apply/run
