@@ -57,7 +57,10 @@ func (r *Read) AddKeys(principal *security.Principal, keys [][]byte, floors *Flo
 	var route Route
 	for i, key := range keys {
 		if table == nil || !table.keyPrefix.HasKey(key) {
-			if table, err = r.Catalog.findReadableTable(principal, key); err != nil {
+			if table, err = r.Catalog.findTable(key); err != nil {
+				return err
+			}
+			if err := principal.CheckRead(table.definition); err != nil {
 				return err
 			}
 			floor, route = floors.getFloor(table.route.Path), table.route
@@ -67,17 +70,6 @@ func (r *Read) AddKeys(principal *security.Principal, keys [][]byte, floors *Flo
 	}
 	r.Batch.Items, r.Routes = r.Batch.Items[:end], r.Routes[:end]
 	return nil
-}
-
-func (c *Catalog) findReadableTable(principal *security.Principal, key []byte) (*tableEntry, error) {
-	table, err := c.findTable(key)
-	if err == nil {
-		err = principal.CheckRead(table.definition)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return table, nil
 }
 
 var floorsPool = sync.Pool{New: func() any { return new(Floors) }}
@@ -100,7 +92,9 @@ func (s *Service) BindItems(principal *security.Principal, items []lookup.Item, 
 	for i := range items {
 		item := &items[i]
 		if table == nil || !table.keyPrefix.HasKey(item.Key) {
-			table, err = catalog.findReadableTable(principal, item.Key)
+			if table, err = catalog.findTable(item.Key); err == nil {
+				err = principal.CheckRead(table.definition)
+			}
 		}
 		switch {
 		case err == nil:
