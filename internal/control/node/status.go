@@ -66,7 +66,7 @@ type Status struct {
 	Rates *diagnosis.Rates `json:"rates,omitempty"`
 	// CannotCommit says that a cache has no route on which a transaction would reach a leader in time.
 	CannotCommit bool `json:"cannot_commit,omitempty"`
-	// HasRedisClients is resp.Server.HasActiveHintedClient.
+	// HasRedisClients is resp.Server.HasActiveNotifiedClient.
 	HasRedisClients bool `json:"has_redis_clients,omitempty"`
 	// Details are the role's own fields, at the top level of the document.
 	Details map[string]any `json:"-"`
@@ -148,7 +148,7 @@ func (n *node) getStatus() Status {
 		status.UnservedIndex = uint64(role.UnservedIndex)
 	}
 	if server := n.respServer.Load(); server != nil {
-		status.HasRedisClients = server.HasActiveHintedClient()
+		status.HasRedisClients = server.HasActiveNotifiedClient()
 	}
 	if role.Moment != freshness.UnknownMoment {
 		status.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(role.Moment.ComputeAge(n.env.Clock.Now())))

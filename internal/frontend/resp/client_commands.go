@@ -145,7 +145,7 @@ func executeClient(c *connection, arguments [][]byte) error {
 		}
 	case strings.EqualFold(string(name), "MAINT_NOTIFICATIONS") && len(options) >= 1:
 		c.acceptsPush = isKeyword(options[0], "ON")
-		c.watchDeparture()
+		c.watchSlotMigration()
 	case isKeyword(name, "NO-EVICT"), isKeyword(name, "NO-TOUCH"), isKeyword(name, "CAPA"):
 	case isKeyword(name, "REPLY") && len(options) == 1 && isKeyword(options[0], "ON"):
 	default:

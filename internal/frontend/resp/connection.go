@@ -71,7 +71,7 @@ type connection struct {
 	hazards                    hazards
 	settings
 	authentication
-	departureHint
+	topologyNotification
 
 	sequence   commit.Sequence
 	queue      queue
@@ -302,7 +302,7 @@ func (c *connection) dispatchJob() {
 	j.Batch.Arena.MayBorrowValues = isFirst && c.socket.CanWriteParts()
 	isComplete := c.server.service.ReadResident(&j.Read)
 	if c.refreshError != "" && len(j.Batch.Items)+len(j.writes) > 0 {
-		c.server.recordHintedCommand(j.StartedAt)
+		c.server.recordNotifiedCommand(j.StartedAt)
 	}
 	if isFirst {
 		isFinished, err := c.writer.writeWithoutWaiting(j)

@@ -27,15 +27,15 @@ type Server struct {
 	service   *service.Service
 	serveWire func(context.Context, net.Conn)
 	// assignments are what the CLUSTER commands advertise.
-	assignments *watch.Value[[]topology.Assignment]
-	departure   atomic.Pointer[departure]
-	metrics     metrics
-	startedAt   clock.Time
+	assignments   *watch.Value[[]topology.Assignment]
+	slotMigration atomic.Pointer[slotMigration]
+	metrics       metrics
+	startedAt     clock.Time
 
 	connections      *descriptors.ConnectionLimit
 	lastConnectionID atomic.Int64
-	// hintedClientActiveUntil is a clock.Time.
-	hintedClientActiveUntil atomic.Int64
+	// notifiedClientActiveUntil is a clock.Time.
+	notifiedClientActiveUntil atomic.Int64
 }
 
 type metrics struct {
@@ -53,8 +53,8 @@ func NewServer(
 	env := requests.Env
 	s := &Server{env: env, service: requests, assignments: assignments, serveWire: serveWire, startedAt: env.Clock.Now()}
 	s.connections = descriptors.NewConnectionLimit(descriptors.ReadBudget(true).ClientConnections)
-	s.departure.Store(newDeparture())
-	s.hintedClientActiveUntil.Store(int64(s.startedAt))
+	s.slotMigration.Store(newSlotMigration())
+	s.notifiedClientActiveUntil.Store(int64(s.startedAt))
 	factory := promauto.With(env.Metrics)
 	s.metrics = metrics{
 		keys: requests.NewKeyCounters(prometheus.CounterOpts{

@@ -11,7 +11,7 @@ import (
 func TestNoCommandFollowsTheRefreshErrorOfGoRedis(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
 		require.Equal(t, "OK", c.runCommand("CLIENT SETINFO LIB-NAME go-redis(,go1)"))
-		ended := f.server.departure.Swap(newDeparture())
+		ended := f.server.slotMigration.Swap(newSlotMigration())
 		ended.isPlanned = true
 		ended.cancel()
 		time.Sleep(time.Second)

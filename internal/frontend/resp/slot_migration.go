@@ -18,7 +18,7 @@ import (
 )
 
 // A cache sends no MOVED, so a cluster client would use a removed one until its connection fails, and lose
-// the commands in flight then. These hints make it leave earlier (journal/stock-clients.md).
+// the commands in flight then. These notifications make it leave earlier (journal/stock-clients.md).
 const (
 	// migratedPush goes to a client that has sent CLIENT MAINT_NOTIFICATIONS ON.
 	migratedPush = "SMIGRATED"
@@ -28,21 +28,21 @@ const (
 )
 
 const (
-	// hintDelay lets the other caches, from which the client fetches the slots, learn of the change.
-	hintDelay = 500 * time.Millisecond
+	// notificationDelay lets the other caches, from which the client fetches the slots, learn of the change.
+	notificationDelay = 500 * time.Millisecond
 	// goRedisErrorInterval, for each host, keeps a retry from getting the error of another pooled connection.
 	goRedisErrorInterval = 100 * time.Millisecond
 	// clientIdleTimeout is how long after its last command a client counts as active.
 	clientIdleTimeout = 2 * time.Second
 )
 
-// departure is one period in which the node owns slots, and its end.
-type departure struct {
+// slotMigration is one period in which the node owns slots, and its end.
+type slotMigration struct {
 	// ctx ends when the node is no longer advertised, after push and isPlanned are set.
 	ctx    context.Context
 	cancel context.CancelFunc
 	push   string
-	// isPlanned says that the node was drained or removed. A stale one sends no error as a hint.
+	// isPlanned says that the node was drained or removed. A stale one sends no error as a notification.
 	isPlanned bool
 
 	mutex sync.Mutex
@@ -50,19 +50,19 @@ type departure struct {
 	errorTimes map[string]time.Time
 }
 
-func newDeparture() *departure {
+func newSlotMigration() *slotMigration {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &departure{ctx: ctx, cancel: cancel, errorTimes: map[string]time.Time{}}
+	return &slotMigration{ctx: ctx, cancel: cancel, errorTimes: map[string]time.Time{}}
 }
 
-// watchAssignments keeps s.departure current until ctx ends.
+// watchAssignments keeps s.slotMigration current until ctx ends.
 func (s *Server) watchAssignments(ctx context.Context) {
 	var previous []topology.Assignment
 	for ctx.Err() == nil {
 		assignments, changed := s.assignments.Watch()
 		owned := slices.DeleteFunc(slices.Clone(assignments), func(a topology.Assignment) bool { return a.Caches[0].Name != s.env.Self.Name })
-		if len(owned) == 0 && len(previous) > 0 && watch.Sleep(ctx, hintDelay) {
-			ended := s.departure.Swap(newDeparture())
+		if len(owned) == 0 && len(previous) > 0 && watch.Sleep(ctx, notificationDelay) {
+			ended := s.slotMigration.Swap(newSlotMigration())
 			ended.push = encodeMigration(previous[0].Caches[0].RESPAddress, assignments)
 			self, isListed := s.env.Topology.Load().FindNode(s.env.Self.Name)
 			ended.isPlanned = !isListed || self.State != topology.StateActive
@@ -76,16 +76,16 @@ func (s *Server) watchAssignments(ctx context.Context) {
 	}
 }
 
-// HasActiveHintedClient reports whether go-redis or rueidis has recently read or written here. Neither follows a
-// hint in every case, so they could lose a command if the node stopped.
-func (s *Server) HasActiveHintedClient() bool {
-	return s.env.Clock.Now() < clock.Time(s.hintedClientActiveUntil.Load())
+// HasActiveNotifiedClient reports whether go-redis or rueidis has recently read or written here. Neither follows a
+// notification in every case, so they could lose a command if the node stopped.
+func (s *Server) HasActiveNotifiedClient() bool {
+	return s.env.Clock.Now() < clock.Time(s.notifiedClientActiveUntil.Load())
 }
 
-// recordHintedCommand rarely writes, because all connections share the time.
-func (s *Server) recordHintedCommand(now clock.Time) {
-	if until := now.Add(clientIdleTimeout); until.Sub(clock.Time(s.hintedClientActiveUntil.Load())) > clientIdleTimeout/16 {
-		s.hintedClientActiveUntil.Store(int64(until))
+// recordNotifiedCommand rarely writes, because all connections share the time.
+func (s *Server) recordNotifiedCommand(now clock.Time) {
+	if until := now.Add(clientIdleTimeout); until.Sub(clock.Time(s.notifiedClientActiveUntil.Load())) > clientIdleTimeout/16 {
+		s.notifiedClientActiveUntil.Store(int64(until))
 	}
 }
 
@@ -101,46 +101,46 @@ func encodeMigration(sourceAddress string, assignments []topology.Assignment) st
 	return string(push)
 }
 
-// departureHint is the state of a connection's hints.
-type departureHint struct {
+// topologyNotification is the state of a connection's notifications.
+type topologyNotification struct {
 	acceptsPush bool
 	// refreshError is that of the client's library, if it has one. It is due while unannounced is set.
 	refreshError        string
-	unannounced         *departure
+	unannounced         *slotMigration
 	hasSentGoRedisError bool
-	// departure is nil unless the connection accepts a hint.
-	departure     *departure
-	stopDeparture func() bool
+	// slotMigration is nil unless the connection accepts a notification.
+	slotMigration     *slotMigration
+	stopSlotMigration func() bool
 }
 
-// watchDeparture makes the next departure end delivery.Conn.Receive with a timeout.
-func (c *connection) watchDeparture() {
-	if c.departure == nil {
-		c.departure = c.server.departure.Load()
-		c.stopDeparture = context.AfterFunc(c.departure.ctx, func() { _ = c.socket.SetReadDeadline(time.Now()) })
+// watchSlotMigration makes the next slot migration end delivery.Conn.Receive with a timeout.
+func (c *connection) watchSlotMigration() {
+	if c.slotMigration == nil {
+		c.slotMigration = c.server.slotMigration.Load()
+		c.stopSlotMigration = context.AfterFunc(c.slotMigration.ctx, func() { _ = c.socket.SetReadDeadline(time.Now()) })
 	}
 }
 
-// receiveCommands is delivery.Conn.Receive, with a hint between two commands at each departure.
+// receiveCommands is delivery.Conn.Receive, with a notification between two commands at each slot migration.
 func (c *connection) receiveCommands() error {
 	for {
 		err := c.socket.Receive(c)
-		if c.departure == nil || c.stopDeparture() || !errors.Is(err, os.ErrDeadlineExceeded) {
+		if c.slotMigration == nil || c.stopSlotMigration() || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
 		_ = c.socket.SetReadDeadline(time.Time{})
 		if c.acceptsPush && c.isRESP3 && !c.principal.IsAnonymous() {
-			c.addLiteral(c.departure.push)
+			c.addLiteral(c.slotMigration.push)
 			c.dispatchJob()
 		}
 		if err := c.WaitForSpace(); err != nil {
 			return err
 		}
-		if c.refreshError != "" && c.departure.isPlanned {
-			c.unannounced = c.departure
+		if c.refreshError != "" && c.slotMigration.isPlanned {
+			c.unannounced = c.slotMigration
 		}
-		c.departure = nil
-		c.watchDeparture()
+		c.slotMigration = nil
+		c.watchSlotMigration()
 	}
 }
 
@@ -150,7 +150,7 @@ func (c *connection) setLibrary(name string) {
 	c.isNodeRedis, c.refreshError = name == "node-redis", map[string]string{"rueidis": rueidisError, "go-redis": goRedisError}[name]
 	c.unannounced = nil
 	if c.refreshError != "" {
-		c.watchDeparture()
+		c.watchSlotMigration()
 	}
 }
 
