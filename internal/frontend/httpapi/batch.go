@@ -209,6 +209,9 @@ func (a *api) encodeResults(read *batchRead, now clock.Time, valueEncoding encod
 			a.service.CountRefusal(&read.Read, i, lookup.CodeBudgetExceeded)
 			body = append(append(body, `,"found":false,"value":null,"refusal_code":"`...), answer.GetRefusalCode().String()...)
 			body = gjson.AppendJSONString(append(body, `","reason":`...), answer.DescribeRefusal(label.Age))
+			if answer.Code == lookup.CodeTableUnavailable {
+				body = append(body, `,"is_table_unavailable":true`...)
+			}
 			body = append(body, `,"version":0,"as_of":0,"age_ms":0,"ttl_ms":0},`...)
 			continue
 		}

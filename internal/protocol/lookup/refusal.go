@@ -23,12 +23,14 @@ const (
 	CodeOverloaded
 	// CodeDeadlineExceeded says that the read's timeout ended first.
 	CodeDeadlineExceeded
-	// CodeRowFailed says that the row has no value until its input is repaired, or its table is loaded.
+	// CodeRowFailed says that the row has no value until its input is repaired.
 	CodeRowFailed
 	// CodeTooLarge says that the values of the read exceed keyspace.MaxReadBytes.
 	CodeTooLarge
 	// CodeUnauthorized says that the credential is invalid or, with StateInvalid, lacks access to the key.
 	CodeUnauthorized
+	// CodeTableUnavailable says that the status row of a base table forbids the read. Users see CodeRowFailed.
+	CodeTableUnavailable
 	// CodeCount is the number of codes.
 	CodeCount
 )
@@ -40,7 +42,7 @@ func (c Code) IsFinal() bool { return c >= CodeInvalidFloor }
 func (c Code) String() string {
 	return [CodeCount]string{
 		"unavailable", "budget_exceeded", "floor_not_reached", "no_snapshot", "unavailable", "invalid_floor",
-		"no_token", "overloaded", "deadline_exceeded", "row_failed", "too_large", "unauthorized",
+		"no_token", "overloaded", "deadline_exceeded", "row_failed", "too_large", "unauthorized", "row_failed",
 	}[c]
 }
 

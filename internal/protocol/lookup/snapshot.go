@@ -166,7 +166,7 @@ func CompleteSnapshots(batch *Batch, nodeClock clock.Clock, read func(pinned *Ba
 		read(pinned)
 		for position, i := range itemIndexes {
 			item, answer := &batch.Items[i], pinned.Items[position].Answer
-			if answer.State == StateAnswered || answer.Code == CodeRowFailed {
+			if answer.State == StateAnswered || answer.Code == CodeRowFailed || answer.Code == CodeTableUnavailable {
 				answer.Moment, answer.Limits = max(answer.Moment, item.Moment), answer.Limits.Intersect(item.Limits)
 				item.Answer = answer
 			} else {

@@ -46,9 +46,9 @@ type readKey struct {
 }
 
 // Read answers the items of batch at itemIndexes, whose keys belong to base tables, at one index, or
-// refuses them all, within batch.Timeout and 500 ms. Only CodeRowFailed and CodeTooLarge refuse single
-// keys. It applies no policy and sets no Limits: the caller checks each answer's Moment. batch.Budget, if
-// set, is the age that the caller needs. The values may be shared with other reads, and are immutable.
+// refuses them all, within batch.Timeout and 500 ms. Only CodeRowFailed, CodeTableUnavailable and CodeTooLarge
+// refuse single keys. It applies no policy and sets no Limits: the caller checks each answer's Moment.
+// batch.Budget, if set, is the age that the caller needs. The values may be shared with other reads, and are immutable.
 func (c *Client) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int) {
 	timeout, timedOut := readTimeout, refusal{code: lookup.CodeUnavailable, reason: reasonTimeout}
 	if batch.Timeout > 0 && batch.Timeout < readTimeout {

@@ -80,7 +80,7 @@ func (g *keyGroup) applyStatuses(item *lookup.Item) {
 			continue
 		}
 		if reason := DescribeTableRefusal(status.table, status.isFound, status.cause); reason != "" {
-			item.RefuseWithCode(lookup.CodeRowFailed, reason)
+			item.RefuseWithCode(lookup.CodeTableUnavailable, reason)
 			return
 		}
 		item.ValidFrom = max(item.ValidFrom, min(status.version, item.AsOf))

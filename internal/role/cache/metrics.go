@@ -150,11 +150,13 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		for counter, description := range m.pathCounts {
 			output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(counters.computeTotal(counter)), path)
 		}
+		// Several codes can have one name.
+		totals := map[string]float64{}
 		for code := range lookup.CodeCount {
-			if code == lookup.CodeOtherDefinition {
-				continue // It is counted under its name, as lookup.CodeUnavailable.
-			}
-			output <- prometheus.MustNewConstMetric(m.refusals, prometheus.CounterValue, float64(counters.computeTotal(counterRefusals+int(code))), path, code.String())
+			totals[code.String()] += float64(counters.computeTotal(counterRefusals + int(code)))
+		}
+		for name, total := range totals {
+			output <- prometheus.MustNewConstMetric(m.refusals, prometheus.CounterValue, total, path, name)
 		}
 	}
 	current := m.cache.layout.Load()

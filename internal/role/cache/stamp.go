@@ -37,6 +37,8 @@ type tableState struct {
 	// status combines those of the base tables of route in statuses.
 	statuses *rowcache.TableStatuses
 	status   rowcache.TableStatus
+	// statusCode is that of a refusal for status.Reason.
+	statusCode lookup.Code
 }
 
 // loadProgress returns the progress from which the ages of answers may derive.

@@ -26,8 +26,9 @@ func (s *tableState) refuseIfUnavailable(item *lookup.Item) bool {
 func (s *tableState) applyStatuses(statuses *rowcache.TableStatuses, item *lookup.Item) bool {
 	if statuses != s.statuses {
 		combined := statuses.CombineTables(s.route.BaseTables)
+		s.statusCode = lookup.CodeTableUnavailable
 		if view := s.route.View; combined.Reason == "" && view != nil && statuses.BlocksView(view.Fingerprint) {
-			combined.Reason = s.route.describeBlockedView()
+			s.statusCode, combined.Reason = lookup.CodeRowFailed, s.route.describeBlockedView()
 		}
 		combined.Index = max(combined.Index, s.status.Index)
 		s.statuses, s.status = statuses, combined
@@ -35,7 +36,7 @@ func (s *tableState) applyStatuses(statuses *rowcache.TableStatuses, item *looku
 	if s.status.Reason == "" {
 		return false
 	}
-	item.RefuseWithCode(lookup.CodeRowFailed, s.status.Reason)
-	s.route.counters.add(0, counterRefusals+int(lookup.CodeRowFailed), 1)
+	item.RefuseWithCode(s.statusCode, s.status.Reason)
+	s.route.counters.add(0, counterRefusals+int(s.statusCode), 1)
 	return true
 }

@@ -13,16 +13,16 @@ import (
 
 const withPostgres = `postgres: {tables: [{from: t, key: "order:id"}, {from: t, key: "price:id"}, {from: t, key: "stock:id"}, {from: t, key: "strict:id"}]}` + "\n"
 
-func (c *testCluster) requireUnavailable(key, expected string) {
+func (c *testCluster) requireUnavailable(key string, code lookup.Code, expected string) {
 	c.T.Helper()
 	actual := c.readKey(0, key, 0)
-	require.Equal(c.T, lookup.CodeRowFailed, actual.Code, "key=%s", key)
+	require.Equal(c.T, code, actual.Code, "key=%s", key)
 	require.Contains(c.T, actual.Reason, expected)
 }
 
 func TestUnavailableTableIsRefusedWithItsViews(t *testing.T) {
 	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
-		c.requireUnavailable("price:a", "table price is unavailable: it is not loaded yet")
+		c.requireUnavailable("price:a", lookup.CodeTableUnavailable, "table price is unavailable: it is not loaded yet")
 		version := c.model.commitWrite("_table:price", "", "_table:stock", "", "price:a", "1", "stock:a", "2")
 		time.Sleep(settleDelay)
 		c.requireFresh(0, "card:a", 0)
@@ -32,7 +32,7 @@ func TestUnavailableTableIsRefusedWithItsViews(t *testing.T) {
 		c.model.commitWrite("_table:stock", "it is being loaded", "stock:b", "3")
 		time.Sleep(settleDelay)
 		for _, key := range []string{"stock:a", "stock:b", "card:a"} {
-			c.requireUnavailable(key, "table stock is unavailable: it is being loaded")
+			c.requireUnavailable(key, lookup.CodeTableUnavailable, "table stock is unavailable: it is being loaded")
 		}
 		c.requireFresh(0, "price:a", 0)
 
@@ -56,7 +56,7 @@ func TestFillFromBeforeAnUnseenRefusalIsNotPatched(t *testing.T) {
 		require.Equal(t, "1", string(c.requireFresh(0, "price:a", 0).Value))
 		setLag(c.replicas, 0)
 		time.Sleep(settleDelay)
-		c.requireUnavailable("price:a", "it is being loaded")
+		c.requireUnavailable("price:a", lookup.CodeTableUnavailable, "it is being loaded")
 	})
 }
 
@@ -96,7 +96,7 @@ func TestBlockedViewIsRefusedWithoutItsTables(t *testing.T) {
 			t.Helper()
 			c.requireFresh(0, "price:a", 0)
 			c.requireFresh(0, "stock:a", 0)
-			c.requireUnavailable("card:a", "does not fit the types")
+			c.requireUnavailable("card:a", lookup.CodeRowFailed, "does not fit the types")
 		}
 		c.model.commitWrite("_table:price", "", "_table:stock", "", "price:a", "1")
 		time.Sleep(settleDelay)
@@ -149,6 +149,6 @@ func TestReportedViewStaysBlockedAfterEarlierStatusRow(t *testing.T) {
 		d.store.Unlock()
 		require.Equal(t, position+1, c.model.commitWrite("_table:price", ""))
 		time.Sleep(settleDelay)
-		c.requireUnavailable("card:a", "does not fit the types")
+		c.requireUnavailable("card:a", lookup.CodeRowFailed, "does not fit the types")
 	})
 }
