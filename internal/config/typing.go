@@ -2,9 +2,11 @@ package config
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
@@ -16,6 +18,8 @@ const AllViews = "*"
 type Typing struct {
 	// Tables holds the columns of each mapped SQL table, by base table, as a connector has recorded them.
 	Tables map[string]viewlang.Table `json:"tables,omitempty"`
+	// ChangedAt holds, for each of Tables in which a column has changed its type, a commit index after that DDL.
+	ChangedAt map[string]freshness.CommitIndex `json:"changed_at,omitempty"`
 	// UntypedViews names the views that were written for a release without types, and are migrated.
 	UntypedViews []string `json:"untyped_views,omitempty"`
 }
@@ -23,7 +27,28 @@ type Typing struct {
 // Equals reports whether t and other have the same content.
 func (t Typing) Equals(other Typing) bool {
 	hasTables := len(t.Tables)+len(other.Tables) > 0
-	return slices.Equal(t.UntypedViews, other.UntypedViews) && (!hasTables || reflect.DeepEqual(t.Tables, other.Tables))
+	return slices.Equal(t.UntypedViews, other.UntypedViews) && maps.Equal(t.ChangedAt, other.ChangedAt) &&
+		(!hasTables || reflect.DeepEqual(t.Tables, other.Tables))
+}
+
+// MarkChanges returns t with its ChangedAt. t replaces previous, and has the columns as of index.
+func (t Typing) MarkChanges(previous Typing, index freshness.CommitIndex) Typing {
+	t.ChangedAt = map[string]freshness.CommitIndex{}
+	for name, table := range t.Tables {
+		if changedAt, hasChanged := previous.ChangedAt[name]; hasChanged {
+			t.ChangedAt[name] = changedAt
+		}
+		types := map[string]string{}
+		for _, column := range slices.Concat(previous.Tables[name].KeyColumns, previous.Tables[name].ValueColumns) {
+			types[column.Name] = column.Type
+		}
+		for _, column := range slices.Concat(table.KeyColumns, table.ValueColumns) {
+			if previousType, isKnown := types[column.Name]; isKnown && previousType != column.Type {
+				t.ChangedAt[name] = index
+			}
+		}
+	}
+	return t
 }
 
 func (t Typing) isUntyped(view string) bool {

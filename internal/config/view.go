@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
@@ -29,6 +30,8 @@ type View struct {
 	BaseTables []string
 	// Fingerprint changes whenever the definition of the view, or of a view below it, does.
 	Fingerprint string
+	// MinIndex is the first commit index at which BaseTables are known to have the types of the compiled view.
+	MinIndex freshness.CommitIndex
 	// CanEscalate says that AppendInputKey and AppendRow give a row from base tables.
 	CanEscalate bool
 	// Mistakes are the type errors of the definition, each with its file and line.
@@ -108,6 +111,9 @@ func (b *builder) linkView(view *View) {
 		view.stageCount = min(view.stageCount+input.stageCount, maxViewStageCount+1)
 	}
 	view.BaseTables = slices.Compact(slices.Sorted(slices.Values(view.BaseTables)))
+	for _, name := range view.BaseTables {
+		view.MinIndex = max(view.MinIndex, b.config.Typing.ChangedAt[name])
+	}
 	b.compileView(view)
 	view.CanBaseRowsFail, view.ReadsViews = b.config.Postgres != nil, len(view.InputViews) > 0
 	text := fmt.Appendf(nil, "%d;%s%q", viewSemanticsVersion, view.CanonicalText, view.TypeText)

@@ -2,7 +2,7 @@
 
 - **Found by:** an independent test (model-labelled), area views on PostgreSQL.
 - **Why it is open:** [the fix](join-condition-decodes-one-side.md) covers only direct equality, which decoding preserves. No wider fix was attempted, because it would change the text that slices and constants of correct views get.
-- **Test:** `test/knownbugs/testdata/postgres/join-condition-decodes-one-side-remainder/run`, an expected failure.
+- **Test:** `test/knownbugs/testdata/postgres/join-condition-decodes-one-side-remainder/regression`, an expected failure.
 
 | joins a wrong row or none | cause (from the code) |
 | --- | --- |

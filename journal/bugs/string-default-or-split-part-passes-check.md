@@ -1,7 +1,7 @@
 # String defaults and split key parts pass the check and differ from SQL (open)
 
 - **Found by:** a review (model-labelled) of the fixes for [defaults](default-skips-comparison-check.md), [split parts](full-pattern-splits-checked-column.md) and [later colons](later-colon-skips-comparison-check.md). No fix of these remainders was attempted.
-- **Test:** `test/knownbugs/testdata/postgres/string-default-or-split-part-passes-check/run`, an expected failure.
+- **Test:** `test/knownbugs/testdata/postgres/string-default-or-split-part-passes-check/regression`, an expected failure.
 
 | how it shows | cause | why it is open |
 | --- | --- | --- |

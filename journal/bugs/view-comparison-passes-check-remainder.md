@@ -30,7 +30,7 @@ An independent test (model-labelled) of views read three cases from the code: mo
 
 ## Open
 
-`test/knownbugs/testdata/postgres/view-comparison-passes-check-remainder/run` showed all three in 3 of 3 runs, and its control none. No fix of these was attempted.
+`test/knownbugs/testdata/postgres/view-comparison-passes-check-remainder/regression` showed all three in 3 of 3 runs, and its control none. No fix of these was attempted.
 
 | case | cause | why it is open |
 | --- | --- | --- |

@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -16,11 +17,13 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
-const typedConfig = `paths: {all: {tables: [price, listing, lowest], budget: 1m}}
+const typedConfig = `paths: {all: {tables: [price, listing, is_nine, lowest], budget: 1m}}
 postgres: {tables: [{from: prices, key: "price:{store}:sku"}]}
 views:
   listing: {from: "price:{<store>}:<sku>", key: "listing:{<store>}:<sku>", select: row.size}
-  lowest: {from: "price:{<store>}:<sku>", key: "lowest:{<store>}", aggregate: {size: min(row.size)}}`
+  lowest: {from: "price:{<store>}:<sku>", key: "lowest:{<store>}", aggregate: {size: min(row.size)}}
+  is_nine: {from: "price:{<store>}:<sku>", key: "is_nine:{<store>}:<sku>", select: "row.size == '9'"}
+escalation: {max_bypass_bandwidth: 0}`
 
 // typedCluster has two shards, and runs typedConfig.
 type typedCluster struct {
@@ -97,6 +100,26 @@ func TestViewsFollowTheTypesOfTheirColumns(t *testing.T) {
 
 	c.server.Execute("ALTER TABLE prices ALTER size TYPE int USING size::numeric")
 	c.requireValue("lowest:{1}", `{"size":9}`)
+}
+
+func TestNewTypesAreNotAppliedToRowsFromBeforeTheirDDL(t *testing.T) {
+	t.Parallel()
+	c := startTypedCluster(t)
+	setLag := func(lag time.Duration) {
+		_, err := c.cluster.InjectFault(t.Context(), localcluster.Action{Kind: localcluster.ActionLag, Nodes: "replica", Duration: lag})
+		require.NoError(t, err)
+	}
+	c.requireValue("is_nine:{1}:1", "true")
+	version := c.fetchConfigVersion()
+	setLag(30 * time.Second)
+	c.server.Execute("ALTER TABLE prices ALTER size TYPE int USING size::int")
+	poller.WaitUntil(t, "the view was refused under new settings", func() bool {
+		result, err := c.client.NewSession().Get(t.Context(), "is_nine:{1}:1")
+		require.True(t, err != nil || string(result.Value) == "true", "value=%s", result.Value)
+		return err != nil && strings.Contains(err.Error(), "has not reached a change") && c.fetchConfigVersion() > version
+	})
+	setLag(0)
+	c.requireValue("is_nine:{1}:1", "true")
 }
 
 func TestKeyThatNoMappingProducesIsAnErrorOnEveryInterface(t *testing.T) {

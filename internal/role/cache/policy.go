@@ -130,7 +130,12 @@ func (r *tableRoute) refuseFailedRow(item *lookup.Item) {
 	if !r.holdsJSON {
 		return
 	}
-	if cause, isFailure := lookup.DecodeRowFailure(item.Value); isFailure {
+	cause, isFailure := lookup.DecodeRowFailure(item.Value)
+	if r.View != nil && item.ValidThrough < r.View.MinIndex && item.State == lookup.StateAnswered {
+		// The settings have overtaken the stream, so the view has read rows of other types than its own.
+		cause, isFailure = lookup.DescribeTableRefusal(r.Name, "its stream has not reached a change of the type of a column"), true
+	}
+	if isFailure {
 		item.RefuseWithCode(lookup.CodeRowFailed, cause)
 		r.counters.add(0, counterRefusals+int(lookup.CodeRowFailed), 1)
 	} else if !item.Found && item.State == lookup.StateAnswered {

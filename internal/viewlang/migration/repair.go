@@ -11,13 +11,14 @@ import (
 	"golang.org/x/text/language"
 
 	"github.com/betterfield/freshpath/internal/viewlang"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 	"github.com/betterfield/freshpath/internal/viewlang/scalar"
 )
 
 var (
 	orderingOperators = []string{"<", "<=", ">", ">=", "min", "max"}
 	// moneyText matches an amount as the default locale spells it.
-	moneyText = regexp.MustCompile(`^-?\$\d{1,3}(,\d{3})*\.\d\d$`)
+	moneyText = regexp.MustCompile(`^(\$0\.00|-?\$0\.(0[1-9]|[1-9]\d)|-?\$[1-9]\d{0,2}(,\d{3})*\.\d\d)$`)
 	// firstInstants holds, for each type, the text that completes a prefix to the lowest value that has it.
 	firstInstants = map[scalar.Type]string{
 		scalar.Date: "0000-01-01", scalar.Time: "00:00:00",
@@ -38,6 +39,7 @@ func (m *migrator) repairMistakes() {
 	}
 	expressions := m.Definition.ListExpressions()
 	for _, e := range expressions {
+		visitNodes(e.Tree, func(node ast.Node) { m.repairMoneyEquality(e, node) })
 		for _, mistake := range m.Mistakes {
 			if _, isInExpression := e.DescribeNode(mistake.Operand); isInExpression {
 				m.repairOperand(e, mistake)
@@ -168,7 +170,32 @@ func listLiterals(node ast.Node) (texts []string) {
 
 // isOnlySpelling reports whether text equals exactly the values of t that have that text.
 func isOnlySpelling(t viewlang.NodeType, text string) bool {
-	return t.SQLName == "money" && moneyText.MatchString(text) || t.SQLName == "citext" && strings.ToLower(text) == strings.ToUpper(text)
+	return t.SQLName == "citext" && strings.ToLower(text) == strings.ToUpper(text)
+}
+
+// repairMoneyEquality compares the text of money with literals that have its only spelling, also as defaults.
+func (m *migrator) repairMoneyEquality(e *viewlang.TypedExpression, node ast.Node) {
+	if !slices.Contains([]string{"==", "!=", "in"}, getOperator(node)) {
+		return
+	}
+	var columns []ast.Node
+	hasLiteral := false
+	for pending := slices.Clone(listOperands(node)); len(pending) > 0; pending = pending[1:] {
+		operandType, _ := e.DescribeNode(pending[0])
+		switch literals := listLiterals(pending[0]); {
+		case operandType.IsVariable && operandType.SQLName == "money" && operandType.Escape == keyformat.Plain:
+			columns = append(columns, pending[0])
+		case literals != nil && !slices.ContainsFunc(literals, func(text string) bool { return !moneyText.MatchString(text) }):
+			hasLiteral = true
+		case getOperator(pending[0]) == "??":
+			pending = append(pending, listOperands(pending[0])...)
+		default:
+			return
+		}
+	}
+	for i := 0; i < len(columns) && hasLiteral; i++ {
+		m.editor.wrapInCall(e, columns[i], keyTextFunction)
+	}
 }
 
 // completePrefix repairs `day >= '2027-03'` and `day < '2028'`, whose literal stands for the first instant that has it.

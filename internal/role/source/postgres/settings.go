@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
@@ -80,14 +81,15 @@ func (c *Connector) CheckConfig(previous, next *config.Config, isForced bool) (t
 	if next.Postgres.Name != c.name {
 		return typing, fmt.Errorf("postgres.name cannot change from %s; start a new cluster", c.name)
 	}
-	before, after, err := c.inspectConfigs(previous, next)
+	before, after, index, err := c.inspectConfigs(previous, next)
 	if isStatementError(err) {
 		return typing, err
 	} else if err != nil {
 		c.env.Logger.Warn("the check of a configuration failed", "error", err)
 		return typing, transientError{err}
 	}
-	return after.Config.Typing, catalog.JoinProblems(slices.DeleteFunc(after.Findings, func(finding catalog.Finding) bool {
+	typing = after.Config.Typing.MarkChanges(previous.Typing, index)
+	return typing, catalog.JoinProblems(slices.DeleteFunc(after.Findings, func(finding catalog.Finding) bool {
 		// The problem of a view names a file and a line, which differ even if the view does not.
 		return isForced || slices.Contains(before.Findings, finding) ||
 			finding.ConcernsView && before.Config.HasView(after.Config.FindTable([]byte(finding.Table)).View)
@@ -104,16 +106,19 @@ func (c *Connector) UpdateTyping(configText string, recorded config.Typing) conf
 	return recorded
 }
 
-func (c *Connector) inspectConfigs(previous, next *config.Config) (before, after *catalog.Catalog, err error) {
+// inspectConfigs also returns an index that follows all the DDL which it has seen.
+func (c *Connector) inspectConfigs(previous, next *config.Config) (
+	before, after *catalog.Catalog, index freshness.CommitIndex, err error,
+) {
 	s := c.streaming.Load()
 	if s == nil {
-		return nil, nil, errors.New("the connector has lost its connection to PostgreSQL")
+		return nil, nil, 0, errors.New("the connector has lost its connection to PostgreSQL")
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), settingsTimeout)
 	defer cancel()
 	conn, err := s.openConnection(ctx, func(*pgx.ConnConfig) {})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
 	defer func() { _ = conn.Close(ctx) }()
 	err = catalog.ReadInSnapshot(ctx, conn, func(tx pgx.Tx) (err error) {
@@ -122,7 +127,10 @@ func (c *Connector) inspectConfigs(previous, next *config.Config) (before, after
 		}
 		return err
 	})
-	return before, after, err
+	if err == nil {
+		err = conn.QueryRow(ctx, "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint").Scan(&index)
+	}
+	return before, after, index + freshness.CommitIndex(s.offset), err
 }
 
 func inspectDatabase(ctx context.Context, conn *pgx.Conn, name string, cfg *config.Config) (inspected *catalog.Catalog, err error) {
