@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +33,11 @@ func (c *configShowCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.YAML {
-		_, err = fmt.Print(cmp.Or(document.ConfigText, "# Every field has its default.\n"))
+		text := document.ConfigText
+		if config.CheckNotEmpty("", text) != nil {
+			text = config.DefaultsText
+		}
+		_, err = fmt.Print(text)
 		return err
 	}
 	cfg, err := document.ParseConfig()
@@ -57,6 +60,9 @@ func (c *configApplyCommand) Run(ctx context.Context) error {
 	// The source checks the views, because it knows their columns, and which of them are migrated.
 	cfg, err := config.LoadStored(c.File)
 	if err != nil {
+		return err
+	}
+	if err := config.CheckNotEmpty(c.File, cfg.Text); err != nil {
 		return err
 	}
 	return c.applyChange(ctx, settings.Change{ConfigText: &cfg.Text, ConfigFileName: c.File, IsReapplied: true})

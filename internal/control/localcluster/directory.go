@@ -122,6 +122,9 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map) err
 		}
 	}
 	if d.isReused && options.Host == nil {
+		if err := config.CheckNotEmpty(options.ConfigFile, d.config.Text); err != nil && options.ConfigFile != "" {
+			return err
+		}
 		if next, err = d.succeedTopology(previous, placement); err != nil {
 			return err
 		}
