@@ -55,7 +55,13 @@ func TestOperatorInitializesAndResumesSecuredSource(t *testing.T) {
 	}
 	identityFlag := "--identity-dir=" + filepath.Join(c.directory, "security", "node")
 	callSource("resume", identityFlag, 1, "`freshpath source init`")
-	callSource("init", "--token-file="+filepath.Join(c.directory, "security", "admin.token"), 1, "--identity-dir")
+	tokenFlag := "--token-file=" + filepath.Join(c.directory, "security", "admin.token")
+	callSource("init", tokenFlag, 1, "--identity-dir")
+	output, _ := runProcess(t, "status", "--address", placement.Nodes[0].HTTPAddress, tokenFlag,
+		"--ca-file", filepath.Join(c.directory, "security", "ca.crt"))
+	require.Contains(t, output, "--identity-dir")
+	output, _ = runProcess(t, "status", "--address", placement.Nodes[0].HTTPAddress, identityFlag)
+	require.Contains(t, output, soleMemberName+" waits for `freshpath source init`")
 	callSource("init", identityFlag, 0, "the source is initialized")
 	c.waitForSuccess("set price:a 4711")
 	require.Contains(t, c.requireSuccess("source init"), "already initialized")

@@ -97,7 +97,7 @@ func (f *Fleet) listFindings() []Finding {
 	return findings
 }
 
-func isRecovering(member *Node) bool { return strings.HasPrefix(member.WaitingFor, recoveryPrefix) }
+func isRecovering(member *Node) bool { return member.RecoveryState.IsRecovering() }
 
 // diagnoseSource explains why none of members has a recent watermark.
 func (f *Fleet) diagnoseSource(members []*Node) Finding {

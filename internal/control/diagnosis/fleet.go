@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/streaming"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // Roles lists upstream roles first.
@@ -60,6 +61,8 @@ type Report struct {
 	WaitingFor    string `json:"waiting_for"`
 	Rates         Rates  `json:"rates"`
 	UptimeSeconds int64  `json:"uptime_s"`
+	// RecoveryState is set by a member of the embedded source.
+	RecoveryState recovery.State `json:"recovery_state,omitempty"`
 	// PeakAgeMilliseconds is the highest GetOwnAge of PeakAgeWindow, or nil if one was unknown.
 	PeakAgeMilliseconds *int64 `json:"peak_age_ms"`
 	// Streams are a cache's, by dataset. CannotCommit says that it has no route to a leader.

@@ -60,8 +60,8 @@ func FetchSettings(ctx context.Context, httpAddress string) (*settings.Document,
 type HTTPError struct {
 	error
 	StatusCode int
-	// Body is that of the reply. ClusterID is set only in the refusal of an unverified token.
-	Body, ClusterID string
+	// Body is that of the reply. ClusterID and RecoveryState are set only in the refusal of an unverified token.
+	Body, ClusterID, RecoveryState string
 	// Cause is the field cause of a JSON body, or "".
 	Cause string
 }
@@ -97,8 +97,9 @@ func CallNode(ctx context.Context, method, httpAddress, path string, body io.Rea
 		text := strings.TrimSpace(string(content))
 		return &HTTPError{
 			StatusCode: response.StatusCode, Body: text, ClusterID: response.Header.Get(wire.ClusterIDHeader),
-			Cause: gjson.Get(text, "cause").String(),
-			error: fmt.Errorf("%s %s: %s: %.400s", method, request.URL, response.Status, text),
+			RecoveryState: response.Header.Get(recoveryStateHeader),
+			Cause:         gjson.Get(text, "cause").String(),
+			error:         fmt.Errorf("%s %s: %s: %.400s", method, request.URL, response.Status, text),
 		}
 	}
 	return json.Unmarshal(content, result)

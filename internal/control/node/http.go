@@ -15,6 +15,8 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
+const recoveryStateHeader = "Freshpath-Recovery-State"
+
 func (n *node) startHTTP() error {
 	n.registerMetrics()
 	n.startTask(n.samplePeakAge)
@@ -103,6 +105,7 @@ func (n *node) requireCurrentToken(next http.HandlerFunc) http.HandlerFunc {
 		if err := n.env.Guard.CheckTokenIsCurrent(n.env.Guard.GetPrincipal(request.Context())); err != nil {
 			if status := n.getStatus(); !status.IsReady {
 				err = fmt.Errorf("%s (%w)", status.DescribeWait(), err)
+				response.Header().Set(recoveryStateHeader, string(status.GetRecoveryState()))
 			}
 			response.Header().Set(wire.ClusterIDHeader, n.env.Endpoint.GetClusterID())
 			writeText(response, http.StatusServiceUnavailable, err.Error())

@@ -42,7 +42,8 @@ func surveyNodes(ctx context.Context, members []topology.Node) ([]*diagnosis.Nod
 		nodes[i] = &diagnosis.Node{Node: member}
 		err := failures[i]
 		if reply := FindUnverifiedTokenError(err); reply != nil {
-			statuses[i], err = Status{Name: member.Name, Role: member.Role, Region: member.Region, Details: map[string]any{"waiting_for": fmt.Sprintf("%.400s", reply.Body)}}, nil
+			details := map[string]any{"waiting_for": fmt.Sprintf("%.400s", reply.Body), "recovery_state": reply.RecoveryState}
+			statuses[i], err = Status{Name: member.Name, Role: member.Role, Region: member.Region, Details: details}, nil
 		}
 		if err == nil && statuses[i].Name != member.Name {
 			err = fmt.Errorf("node %.80q answers at its address", statuses[i].Name)
