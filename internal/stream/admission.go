@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -19,7 +20,7 @@ func (f *Follower) publishProgress(position freshness.CommitIndex, received fres
 		if !isVerifiedOneDue || saved.Moment.ComputeAge(now) < minUnverifiedAge {
 			f.advanceTracker(position, saved)
 		}
-		if isVerifiedOneDue {
+		if received.Moment = f.limitByWallTime(received); isVerifiedOneDue {
 			received = freshness.Watermark{}
 		}
 	}
@@ -44,8 +45,24 @@ func (f *Follower) confirmSavedWatermark(unverified freshness.Watermark) freshne
 	if f.Tracker.Load().Newest.Moment.IsVerified() || !saved.Moment.IsVerified() || f.host.Validity.isVoid(&saved) {
 		return freshness.Watermark{}
 	}
+	moment := min(saved.Moment, unverified.Moment.GetNominal())
 	return freshness.Watermark{
-		Index: max(saved.Index, unverified.Index), Moment: min(saved.Moment, unverified.Moment.GetNominal()),
+		Index: max(saved.Index, unverified.Index), Moment: moment, WallTime: saved.WallTime - int64(saved.Moment-moment),
 		ID: saved.ID, ProbedAt: unverified.ProbedAt, Settings: saved.Settings.Merge(unverified.Settings),
 	}
+}
+
+// limitByWallTime returns the Moment of unverified, or the older one that its WallTime gives without the clocks of the
+// nodes in between. A saved watermark relates the source's wall clock to the local elapsed time. Only a process that
+// has none uses its own wall clock. The result is unverified too, because wall clocks can be off.
+func (f *Follower) limitByWallTime(unverified freshness.Watermark) freshness.Moment {
+	if unverified.WallTime == 0 {
+		return unverified.Moment
+	}
+	saved, hostClock := f.host.SavedWatermarks, f.host.Clock
+	reference := cmp.Or(saved.Load(f.Request.Dataset), saved.Load(BaseDataset), freshness.Watermark{
+		Moment: freshness.NewMoment(hostClock.Now()), WallTime: hostClock.ReadWallTime().UnixNano(),
+	})
+	limit := reference.Moment + freshness.Moment(unverified.WallTime-reference.WallTime)
+	return min(unverified.Moment.GetNominal(), limit).MarkUnverified()
 }

@@ -125,6 +125,7 @@ func (c *tree) startRelay(name string, upstreams ...*relay) *relay {
 func startSource(t *testing.T, wrapFeed func(stream.Feed) stream.Feed) *tree {
 	c := &tree{t: t, network: simnet.New(), logBytes: 1 << 20}
 	c.source = c.newRelay("source", 1)
+	c.source.tracker.IssuerClock = c.source.clock
 	c.source.tracker.FindSettings = func(freshness.Moment) (freshness.SettingsVersion, error) {
 		return freshness.SettingsVersion{Config: c.configVersion.Load()}, nil
 	}
@@ -369,6 +370,7 @@ func (closedLimiter) CheckCapacity(_ time.Duration, isStale bool) error {
 func TestBypassStreamPastItsBudgetAsksAsStale(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		c.source.tracker.IssuerClock = c.source.clock
 		c.source.tracker.FindSettings = func(freshness.Moment) (freshness.SettingsVersion, error) {
 			return freshness.SettingsVersion{Config: c.configVersion.Load()}, nil
 		}

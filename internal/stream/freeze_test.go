@@ -63,10 +63,15 @@ func TestChangeOfUpstreamDoesNotAddToACommonLag(t *testing.T) {
 	})
 }
 
-// freezingClock omits lostDuration.
+// freezingClock omits lostDuration. Its wall clock is ahead by wallClockOffset.
 type freezingClock struct {
 	clock.Clock
-	lostDuration atomic.Int64
+	lostDuration    atomic.Int64
+	wallClockOffset time.Duration
+}
+
+func (c *freezingClock) ReadWallTime() time.Time {
+	return c.Clock.ReadWallTime().Add(c.wallClockOffset)
 }
 
 func (c *freezingClock) Now() clock.Time {
@@ -81,8 +86,14 @@ func TestFrozenUpstreamsGiveNoVerifiedAge(t *testing.T) {
 		// savedAge, unless it is zero, is that of the base tables' watermark from before the leaf's restart.
 		savedAge time.Duration
 		// expectedAge is zero if no age is verified.
-		expectedAge time.Duration
+		expectedAge     time.Duration
+		wallClockOffset time.Duration
+		// omittedDuration is missing from the unverified age.
+		omittedDuration time.Duration
 	}{
+		"new node an hour behind":         {wallClockOffset: -time.Hour, omittedDuration: lostDuration},
+		"restart an hour behind":          {savedAge: 2 * outage, expectedAge: 2 * outage, wallClockOffset: -time.Hour},
+		"restart an hour ahead":           {savedAge: 2 * outage, expectedAge: 2 * outage, wallClockOffset: time.Hour},
 		"new node":                        {},
 		"restart":                         {savedAge: outage + time.Second, expectedAge: outage + time.Second},
 		"view with a healthy base stream": {dataset: view, savedAge: 2 * time.Second},
@@ -101,9 +112,12 @@ func TestFrozenUpstreamsGiveNoVerifiedAge(t *testing.T) {
 				second.clock.lostDuration.Store(int64(lostDuration))
 
 				leaf := c.newRelay("leaf", 0)
+				leaf.clock.wallClockOffset = test.wallClockOffset
 				if test.savedAge != 0 {
 					moment := freshness.NewMoment(leaf.env.Clock.Now().Add(2*time.Second - test.savedAge))
-					leaf.env.SavedWatermarks.Store(stream.BaseDataset, freshness.Watermark{Index: 1, Moment: moment})
+					leaf.env.SavedWatermarks.Store(stream.BaseDataset, freshness.Watermark{
+						Index: 1, Moment: moment, WallTime: time.Now().Add(2*time.Second - test.savedAge).UnixNano(),
+					})
 				}
 				follower := c.newFollower(leaf, stream.ResetToPosition, first, second)
 				follower.Request.Dataset = test.dataset
@@ -111,8 +125,9 @@ func TestFrozenUpstreamsGiveNoVerifiedAge(t *testing.T) {
 				time.Sleep(2 * time.Second)
 				progress := leaf.tracker.Load()
 				require.Equal(t, test.expectedAge != 0, progress.Newest.Moment.IsVerified())
-				require.InDelta(t, cmp.Or(test.expectedAge, outage-lostDuration), leaf.computeAge(), ageTolerance)
-				require.InDelta(t, outage-lostDuration, leaf.computeUnverifiedAge(), ageTolerance)
+				unverifiedAge := outage - test.omittedDuration
+				require.InDelta(t, cmp.Or(test.expectedAge, unverifiedAge), leaf.computeAge(), ageTolerance)
+				require.InDelta(t, unverifiedAge, leaf.computeUnverifiedAge(), ageTolerance)
 			})
 		})
 	}

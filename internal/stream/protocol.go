@@ -129,6 +129,7 @@ type update struct {
 	segment        change.Segment
 	watermarkIndex freshness.CommitIndex
 	watermarkID    uint64
+	wallTime       int64
 	settings       freshness.SettingsVersion
 	// isVerified is false if the publisher's own age may omit a freeze of a node above it.
 	isVerified bool
@@ -138,7 +139,7 @@ type update struct {
 func (u *update) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.segment.From), u.segment.Through)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.watermarkIndex), u.watermarkID)
-	buffer = codec.AppendBool(u.settings.AppendTo(buffer), u.isVerified)
+	buffer = codec.AppendBool(u.settings.AppendTo(codec.AppendUint(buffer, u.wallTime)), u.isVerified)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.ProbeSentAt), u.echo.Held)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed)
 	return append(codec.EndFields(buffer), u.segment.Changes...)
@@ -149,6 +150,7 @@ func decodeUpdate(payload []byte) (u update, err error) {
 	decoder := codec.NewDecoder(payload)
 	u.segment.From, u.segment.Through = freshness.ReadIndex(&decoder), freshness.ReadIndex(&decoder)
 	u.watermarkIndex, u.watermarkID = freshness.ReadIndex(&decoder), decoder.ReadUint()
+	u.wallTime = int64(decoder.ReadUint())
 	u.settings, u.isVerified = freshness.ReadSettingsVersion(&decoder), decoder.ReadBool()
 	u.echo.ProbeSentAt, u.echo.Held = clock.Time(decoder.ReadUint()), decoder.ReadDuration()
 	u.echo.Age, u.echo.Elapsed = decoder.ReadDuration(), decoder.ReadDuration()

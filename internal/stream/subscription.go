@@ -262,7 +262,7 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 	}
 	decoded.watermark = freshness.Watermark{
 		Index: frame.watermarkIndex, Moment: s.convertEcho(frame.echo, now), ID: frame.watermarkID,
-		ProbedAt: freshness.NewMoment(frame.echo.ProbeSentAt), Settings: frame.settings,
+		ProbedAt: freshness.NewMoment(frame.echo.ProbeSentAt), Settings: frame.settings, WallTime: frame.wallTime,
 	}
 	// The upstream may have been frozen before its clock was first read, and then understates every age from before.
 	if moment := &decoded.watermark.Moment; !frame.isVerified || !moment.IsAfter(s.clock.observedSince) {

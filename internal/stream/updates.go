@@ -154,6 +154,7 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 			Age:         s.watermark.Moment.ComputeAge(now),
 			Elapsed:     max(0, now.Sub(s.startedAt)),
 		}}
+	frame.wallTime = s.watermark.WallTime
 	frame.settings, frame.isVerified = s.watermark.Settings, s.watermark.Moment.IsVerified()
 	if s.Validity.isVoid(&s.watermark) {
 		frame.echo.Age = freshness.UnknownAge

@@ -13,7 +13,7 @@
 - **Tried and not adopted:** no watermark from before the first reading lowers the age below that of the node's own last one. The script of the remainder then passes, but execution A is refused: a cache that was down for 20 s,
   and restarted in a source outage of 4 s, reported 24.2 s in place of 4.1 s. It also brings back [the reconnected cache's old age](reconnected-cache-keeps-old-age.md), and fails `TestUnknownUpstreamLowersAgeWithASecondReport`.
   A new node has no own watermark, so it keeps the bug. To give that node no age fails `TestRestartDuringSourceOutage` of replicas and gateways, and `TestAgeGrowsWhileSourceIsDown`.
-- **Third fix:** [unverified ages](../unverified-ages.md) replace the second node and the wall clocks, and end that remainder.
+- **Third fix:** [unverified ages](../unverified-ages.md) replace the second node, and leave that remainder only to degraded labels.
 - **Test:** `TestNewUpstreamCannotLowerAgeWithoutNewWatermark`, `TestRestartedCacheDetectsAFreezeOfItsUpstream` and `TestFrozenUpstreamsGiveNoVerifiedAge`.
 - **Cost of the first two fixes:** a node that moves to an upstream whose clock it has never read, or a cache that restarts, keeps its own age until that has a new watermark or a second node agrees. During a source outage it can be older than its siblings.
   Until such a watermark, a new node whose wall clock is ahead adds that offset to its ages: 300 ms for 300 ms. So does a restarted node whose upstream lacks its last position and follows a member whose wall clock is behind.

@@ -8,10 +8,11 @@ import (
 	"github.com/betterfield/freshpath/internal/role/source/postgres"
 )
 
-// newSource returns the source role, whose watermarks carry the version of the stored settings.
+// newSource returns the source role, whose watermarks carry its wall time and the version of the stored settings.
 func (n *node) newSource() (*source.Source, error) {
 	member, err := n.openSource()
 	if err == nil {
+		member.GetDatabase().GetTracker().IssuerClock = n.env.Clock
 		settings.StampWatermarks(member.GetDatabase())
 	}
 	return member, err

@@ -26,6 +26,9 @@ type Watermark struct {
 	ID uint64
 	// ProbedAt is when the node sent the probe from which it has converted Moment. It is unknown on the issuer.
 	ProbedAt Moment
+	// WallTime is what the issuer's wall clock read at Moment, in Unix nanoseconds, or zero. It can only raise an
+	// unverified age.
+	WallTime int64
 	// Settings includes every change that was stored over SettingsGrace before Moment. No answer may derive from the
 	// watermark under older settings, so it is also the lease of a node's budgets and credentials.
 	Settings SettingsVersion

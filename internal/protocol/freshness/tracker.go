@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
@@ -14,6 +15,8 @@ type Tracker struct {
 	// FindSettings returns Watermark.Settings for IssueWatermark, and must be set before that is called. It is nil for
 	// a dataset that stores no settings.
 	FindSettings func(Moment) (SettingsVersion, error)
+	// IssuerClock, unless it is nil, gives each of those watermarks its WallTime.
+	IssuerClock clock.Clock
 
 	mutex    sync.Mutex
 	history  History
@@ -56,6 +59,9 @@ func (t *Tracker) Advance(position CommitIndex, watermark Watermark) {
 // index of at most position. It issues none for UnknownMoment, or if FindSettings fails.
 func (t *Tracker) IssueWatermark(position CommitIndex, moment Moment) {
 	watermark := Watermark{Index: position, Moment: moment, ID: rand.Uint64()}
+	if moment != UnknownMoment && t.IssuerClock != nil {
+		watermark.WallTime = t.IssuerClock.ReadWallTime().UnixNano() - int64(NewMoment(t.IssuerClock.Now())-moment)
+	}
 	if moment != UnknownMoment && t.FindSettings != nil {
 		var err error
 		if watermark.Settings, err = t.FindSettings(moment); err != nil {
