@@ -84,7 +84,8 @@ func (s *Server) HasActiveNotifiedClient() bool {
 
 // recordNotifiedCommand rarely writes, because all connections share the time.
 func (s *Server) recordNotifiedCommand(now clock.Time) {
-	if until := now.Add(clientIdleTimeout); until.Sub(clock.Time(s.notifiedClientActiveUntil.Load())) > clientIdleTimeout/16 {
+	until := now.Add(clientIdleTimeout)
+	if until.Sub(clock.Time(s.notifiedClientActiveUntil.Load())) > clientIdleTimeout/16 {
 		s.notifiedClientActiveUntil.Store(int64(until))
 	}
 }
