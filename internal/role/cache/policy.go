@@ -117,11 +117,17 @@ func (s *tableState) describeBuilderFailure() string {
 
 // applyViewRefusal reports whether it has refused item, because the definition of its view does not compile.
 func (r *tableRoute) applyViewRefusal(item *lookup.Item) bool {
-	if r.View.Refusal != "" {
-		item.RefuseWithCode(lookup.CodeRowFailed, r.View.Refusal)
-		r.counters.add(0, counterRefusals+int(lookup.CodeRowFailed), 1)
+	if r.View.AwaitsColumns {
+		r.refuseItem(item, lookup.CodeTableUnavailable, r.View.Refusal)
+	} else if r.View.Refusal != "" {
+		r.refuseItem(item, lookup.CodeRowFailed, r.View.Refusal)
 	}
 	return r.View.Refusal != ""
+}
+
+func (r *tableRoute) refuseItem(item *lookup.Item, code lookup.Code, reason string) {
+	item.RefuseWithCode(code, reason)
+	r.counters.add(0, counterRefusals+int(code), 1)
 }
 
 // refuseFailedRow refuses an item whose value stands for a row that could not be computed or converted. It
@@ -130,14 +136,12 @@ func (r *tableRoute) refuseFailedRow(item *lookup.Item) {
 	if !r.holdsJSON {
 		return
 	}
-	cause, isFailure := lookup.DecodeRowFailure(item.Value)
 	if r.View != nil && item.ValidThrough < r.View.MinIndex && item.State == lookup.StateAnswered {
 		// The settings have overtaken the stream, so the view has read rows of other types than its own.
-		cause, isFailure = lookup.DescribeTableRefusal(r.Name, "its stream has not reached a change of the type of a column"), true
-	}
-	if isFailure {
-		item.RefuseWithCode(lookup.CodeRowFailed, cause)
-		r.counters.add(0, counterRefusals+int(lookup.CodeRowFailed), 1)
+		reason := lookup.DescribeTableRefusal(r.Name, "its stream has not reached a change of the type of a column")
+		r.refuseItem(item, lookup.CodeTableUnavailable, reason)
+	} else if cause, isFailure := lookup.DecodeRowFailure(item.Value); isFailure {
+		r.refuseItem(item, lookup.CodeRowFailed, cause)
 	} else if !item.Found && item.State == lookup.StateAnswered {
 		if err := r.CheckKey(item.Key); err != nil {
 			item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
