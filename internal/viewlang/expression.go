@@ -224,6 +224,8 @@ func (c *compiler) compileBinary(n *ast.BinaryNode) *program {
 		return newShortCircuit(left.valueType, left, right, func(value any) bool { return value != nil })
 	case "matches":
 		return c.compileMatch(n)
+	case "contains", "startsWith", "endsWith":
+		return c.compileSearch(n)
 	case "<", "<=", ">", ">=":
 		return c.compileOrdering(n, orderingOperators[n.Operator])
 	case "==", "!=":
@@ -253,6 +255,18 @@ func (c *compiler) compileAddition(n *ast.BinaryNode) *program {
 		c.reportOperands(n, err, n.Left, n.Right)
 	}
 	return c.compileCall(n, concatenation, n.Left, n.Right)
+}
+
+// compileSearch searches citext only for a number or a scalar.Value, whose text is ASCII.
+func (c *compiler) compileSearch(n *ast.BinaryNode) *program {
+	search, part := binaryOperators[n.Operator], c.compileNode(n.Right).valueType
+	if c.compileNode(n.Left).valueType.sqlName != citextName || part.kind != kindNumber && part.scalar == 0 {
+		return c.compileCall(n, search, n.Left, n.Right)
+	}
+	foldCase := newStringConverter(func(text string) (any, error) { return strings.ToLower(text), nil })
+	return newCall(n, search,
+		c.compileOperand(n, n.Left, typeString|typeNull).convert(n, foldCase),
+		c.compileOperand(n, n.Right, typeString|typeNull).convert(n, foldCase))
 }
 
 func (c *compiler) compileMatch(n *ast.BinaryNode) *program {

@@ -57,7 +57,7 @@ func (o rankOrder) appendTextRank(buffer []byte, text string) ([]byte, error) {
 		value, err := o.valueType.parseScalar(text)
 		return value.AppendSortKey(buffer), err
 	}
-	if position := getNonFiniteOrder(text); o.valueType.kind == kindNumber && position != 0 {
+	if position := getNonFiniteOrder(text); position != 0 && o.valueType.canBeNonFinite() {
 		// The first byte of a finite number is within longLength of zeroLengthTag.
 		return append(buffer, byte(zeroLengthTag+min(position, 1)*longLength+position)), nil
 	}

@@ -37,7 +37,12 @@ func unifyTypes(types ...*valueType) (*valueType, []converter) {
 		// Beside a value of another type, nothing says whether a key part is meant as its value or as its text.
 		if (t.isQuoted || t.isColumnText) && common.kind != t.kind {
 			if converters[i] = t.newTextDecoder(); common.kind == kindJSON {
-				common = newUnion(kindMixed, common, t.getDecodedType())
+				part := t.getDecodedType()
+				if t.scale != 0 || t.isColumnText {
+					// The part keeps a text that an equal JSON value does not have.
+					part.scale = variableScale
+				}
+				common = newUnion(kindMixed, common, part)
 			}
 		}
 	}
@@ -117,6 +122,13 @@ func mergeTypes(a, b *valueType) *valueType {
 
 func mergeLiterals(a, b *valueType) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.literals, b.literals))))
+}
+
+// canBeNonFinite reports whether a value of t can be a number, and then holds NaN or an infinity as a string.
+func (t *valueType) canBeNonFinite() bool {
+	return t.kind == kindNumber || slices.ContainsFunc(t.alternatives, func(alternative *valueType) bool {
+		return (alternative.sqlName != "" || alternative.kind != kindNumber) && alternative.canBeNonFinite()
+	})
 }
 
 // isJSONType reports whether the JSON of a value tells its type.

@@ -195,3 +195,19 @@ func (d *database) isEqualJSON(actual, expected string) bool {
 	require.NoError(d.t, json.Unmarshal([]byte(expected), &expectedValue), expected)
 	return reflect.DeepEqual(actualValue, expectedValue)
 }
+
+func TestFloatBesideUndeclaredMemberGivesNoWrongRow(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute("CREATE TABLE facts (score float8 PRIMARY KEY, details jsonb)",
+		"INSERT INTO facts VALUES ('-Infinity'), (1e20)")
+	d := loadDatabase(t, server, map[string]string{"fact": formatMapping("facts", "fact:score")})
+	migrateView := func(fields string) *config.View {
+		views := map[string]string{"v": `from: "fact:<score>", ` + fields}
+		return d.compileView(d.formatConfig([]string{"fact"}, views), true).View
+	}
+	sorted := migrateView(`key: "v:all", top: {limit: 1, by: "row.score ?? row.details.n", order: asc}, select: score`)
+	require.Equal(t, `["-Infinity"]`, d.buildView(sorted).readRow("v:all"))
+	grouped := migrateView(`key: "v:<row.details.n ?? score>", aggregate: {n: count()}`)
+	require.Contains(t, grouped.Refusal, "different groups")
+}
