@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -62,7 +63,7 @@ type HTTPError struct {
 	StatusCode int
 	// Body is that of the reply. ClusterID and RecoveryState are set only in the refusal of an unverified token.
 	Body, ClusterID, RecoveryState string
-	// Cause is the field cause of a JSON body, or "".
+	// Cause is causeHeader, the field cause of a JSON body, or "".
 	Cause string
 }
 
@@ -98,7 +99,7 @@ func CallNode(ctx context.Context, method, httpAddress, path string, body io.Rea
 		return &HTTPError{
 			StatusCode: response.StatusCode, Body: text, ClusterID: response.Header.Get(wire.ClusterIDHeader),
 			RecoveryState: response.Header.Get(recoveryStateHeader),
-			Cause:         gjson.Get(text, "cause").String(),
+			Cause:         cmp.Or(response.Header.Get(causeHeader), gjson.Get(text, "cause").String()),
 			error:         fmt.Errorf("%s %s: %s: %.400s", method, request.URL, response.Status, text),
 		}
 	}

@@ -11,11 +11,16 @@ import (
 	"github.com/betterfield/freshpath/internal/control/statuspage"
 	"github.com/betterfield/freshpath/internal/frontend/httpapi"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-const recoveryStateHeader = "Freshpath-Recovery-State"
+// These headers accompany the refusal of an unverified token, whose body is text.
+const (
+	causeHeader         = "Freshpath-Cause"
+	recoveryStateHeader = "Freshpath-Recovery-State"
+)
 
 func (n *node) startHTTP() error {
 	n.registerMetrics()
@@ -108,6 +113,7 @@ func (n *node) requireCurrentToken(next http.HandlerFunc) http.HandlerFunc {
 				response.Header().Set(recoveryStateHeader, string(status.GetRecoveryState()))
 			}
 			response.Header().Set(wire.ClusterIDHeader, n.env.Endpoint.GetClusterID())
+			response.Header().Set(causeHeader, security.UnverifiedTokenCause)
 			writeText(response, http.StatusServiceUnavailable, err.Error())
 			return
 		}
