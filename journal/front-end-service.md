@@ -15,6 +15,7 @@ Ranges and watches would each have added three more copies.
 
 The pipeline, the connection's implicit session and the hazards stay in `resp`. The binary protocol keeps its own
 entry point, `BindItems`, because it reports an error for each key, and its client computes the labels.
+The review expected 300 fewer lines. `internal/frontend` grew from 6,328 to 6,667 without tests, although the copies are gone.
 
 The one repeat rule takes the better half of each: wait for the repeat, and keep the old answers of a group if the
 repeat loses a key while they can still be sent. An HTTP batch with an aged answer can therefore take up to 2.8 s, not 2 s.
