@@ -4,25 +4,32 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/testing/history"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
 const (
-	storeCount       = 8
-	sessionCount     = 200
-	sqlCommitTimeout = 10 * time.Second
+	storeCount        = 8
+	sessionCount      = 200
+	viewProbeInterval = 2 * time.Millisecond
+	sqlCommitTimeout  = 10 * time.Second
 	// trailingSecondCount lets every read of the script end, and be counted, before its generator stops.
 	trailingSecondCount = 4
 )
@@ -93,6 +100,19 @@ func (g *generator) stop(t *testing.T) *workload.Interval {
 	return total.Summarize(end, end)
 }
 
+// probeViews reads views that only builders have until ctx ends. The mix reads them too seldom to show a short gap.
+func (c *cluster) probeViews(ctx context.Context, session *freshpath.Session) {
+	for keys := []string{"best_sellers:{s0}", "aisle_stock:{s1}:a0"}; watch.Sleep(ctx, viewProbeInterval); {
+		results, err := session.GetMany(c.ctx, keys)
+		for _, result := range results {
+			err = errors.Join(err, result.Err)
+		}
+		if err != nil {
+			c.t.Errorf("%s: %v", time.Now().Format(time.RFC3339Nano), err)
+		}
+	}
+}
+
 // runUnderLoad runs script under the Betterfield mix from both executables and from this process, all on the same keys.
 // On PostgreSQL only this process writes, with SQL. No request may fail, and the checker must accept the histories.
 func (c *cluster) runUnderLoad(rates workload.Rates, script func()) {
@@ -120,6 +140,15 @@ func (c *cluster) runUnderLoad(rates workload.Rates, script func()) {
 			c.startGenerator("previous", c.previous, 2, rates), c.startGenerator("next", c.next, 3, rates),
 		}
 		waitForSeconds(t, generators, 1)
+		access := security.GetAccess(c.ctx)
+		client := testcluster.DialClient(t, freshpath.Options{
+			Addresses: c.GetManifest().ListRESPAddresses("r1"), TLSConfig: access.TLSConfig,
+		})
+		probeCtx, stopProbes := context.WithCancel(c.ctx)
+		var probes sync.WaitGroup
+		defer probes.Wait()
+		defer stopProbes()
+		probes.Go(func() { c.probeViews(probeCtx, client.NewSession()) })
 		script()
 		waitForSeconds(t, generators, trailingSecondCount)
 		for _, g := range generators {
