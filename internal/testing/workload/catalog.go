@@ -122,7 +122,11 @@ func (r row) appendKey(buffer []byte) []byte {
 	case tableAisleStock:
 		buffer = appendNumber(buffer, "}:a", r.item%aisleCount)
 	case tableBestSellers:
-		buffer = append(buffer, '}')
+		// A key with text after the hash tag has another form than the view's keys, which is an error on PostgreSQL.
+		if r.isAbsent {
+			buffer = append(buffer, 'x')
+		}
+		return append(buffer, '}')
 	default:
 		buffer = appendNumber(buffer, "}:sku", r.item)
 	}
