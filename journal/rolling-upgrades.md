@@ -62,5 +62,14 @@ rollbacks, each with one node killed meanwhile. The leader is killed as soon as 
 The PostgreSQL history has 4 refused keys that the mix did not count. Histories include the retried reads that wait for
 the catalog: three runs without any upgrade had 60, 36 and 0 such keys.
 
-The expectation was that cold caches or a restarted builder would refuse reads, and need a fix. At this rate they do
-not. A restart at the fleet's rate was not measured here.
+A restart at the fleet's rate was not measured here.
+
+## What failed
+
+After four passing runs, the short form refused one read of a view. The mix reads views that only builders have about
+twice a second, so the test now also reads two every 2 ms. That showed six refusals in its first run.
+
+A client ejects a cache that has returned for a quarter of the time that it was silent, and sent no retry to an ejected
+cache. The returned cache was current after 0.3 s, so `cluster restart` took its sibling next. That one refused views in
+its first 60 ms, and the client did not ask the healthy cache. A cache that is ejected only for its silence now gets
+retries (`TestRefusalIsRetriedOnPeerThatHasJustReturned`). A longer pause between restarts would have hidden the bug.

@@ -173,7 +173,7 @@ func (h *hedger) selectPeer(isRetry bool) (reconnected *Peer) {
 	for _, peer := range h.options.rankPeers(make([]*Peer, 0, 16), len(h.attempts)) {
 		isSamePeer := func(a attempt) bool { return a.peer == peer }
 		switch i := slices.IndexFunc(h.attempts, isSamePeer); {
-		case isRetry && peer.IsEjected():
+		case isRetry && !peer.acceptsRetry():
 		case i < 0:
 			return peer
 		case reconnected == nil && !h.attempts[i].isOpen && !h.attempts[i].hasReplied && !slices.ContainsFunc(h.attempts[i+1:], isSamePeer):

@@ -42,6 +42,8 @@ type Peer struct {
 	isRunning, isInUse             atomic.Bool
 	isEjected, isEjectedRepeatedly atomic.Bool
 	ejections, overdueSignals      chan struct{}
+	// isCatchingUp says that the node is ejected only because it was silent.
+	isCatchingUp atomic.Bool
 	ranking
 
 	// These belong to the goroutine of maintainConnection. silentAt is zero unless the node is silent.
@@ -62,6 +64,10 @@ func newPeer(pool *Pool, address string) *Peer {
 
 // IsEjected reports whether the node is silent, or has recently lost reads to other nodes.
 func (p *Peer) IsEjected() bool { return p.isEjected.Load() || p.IsSilent() }
+
+// acceptsRetry reports whether the node may answer what another has refused. One that has returned usually catches up
+// long before its ejection ends, and in a rolling restart it is the alternative of the node that starts next.
+func (p *Peer) acceptsRetry() bool { return !p.IsEjected() || p.isCatchingUp.Load() && !p.IsSilent() }
 
 // IsSilent reports whether the node is unreachable or has stopped replying altogether. When that begins,
 // the alarms of its open calls are raised.
@@ -164,10 +170,12 @@ func (p *Peer) maintainConnection() {
 func (p *Peer) endEjection() {
 	p.lossScore.Store(0)
 	p.isEjected.Store(false)
+	p.isCatchingUp.Store(false)
 }
 
 func (p *Peer) endSilence(caller *wire.Caller) {
 	if ejection := min(time.Since(p.silentAt)/catchUpDivisor, maxEjection); !p.silentAt.IsZero() && ejection > minEjection {
+		p.isCatchingUp.Store(true)
 		p.isEjected.Store(true)
 		p.ejectionEnded = time.After(ejection)
 		if len(p.ejections) > 0 {

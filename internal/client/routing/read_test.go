@@ -174,6 +174,24 @@ func TestRefusedHedgeWaitsForFirstPeer(t *testing.T) {
 	})
 }
 
+func TestRefusalIsRetriedOnPeerThatHasJustReturned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		readKey(0)
+		first.isPaused.Store(true)
+		readKey(0)
+		time.Sleep(2 * time.Second)
+		first.isPaused.Store(false)
+		time.Sleep(100 * time.Millisecond)
+		answer, _ := readKey(0)
+		require.Equal(t, "second", string(answer.Value), "the first peer is still ejected")
+
+		second.refusalCode.Store(int64(lookup.CodeBudgetExceeded))
+		answer, _ = readKey(0)
+		require.Equal(t, "first", string(answer.Value))
+	})
+}
+
 // offerReads starts a read every 200 µs for duration, and returns their sorted latencies. All must be answered.
 func offerReads(t *testing.T, duration time.Duration, readKey func(freshness.CommitIndex) (lookup.Answer, time.Duration)) []time.Duration {
 	const interval = 200 * time.Microsecond
