@@ -62,7 +62,7 @@ rollbacks, each with one node killed meanwhile. The leader is killed as soon as 
 The PostgreSQL history has 4 refused keys that the mix did not count. Histories include the retried reads that wait for
 the catalog: three runs without any upgrade had 60, 36 and 0 such keys.
 
-A restart at the fleet's rate was not measured here.
+This run preceded the view probe below. A restart at the fleet's rate was not measured.
 
 ## What failed
 

@@ -78,7 +78,7 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 	for _, source := range []string{"embedded", "postgres"} {
 		t.Run(source, func(t *testing.T) {
-			c := &cluster{t: t, previous: previous, next: next, keyCount: keyCount}
+			c := &cluster{t: t, previous: previous, next: next, keyCount: keyCount, configText: "{}\n"}
 			c.start(source == "postgres")
 			c.runUnderLoad(rates, func() {
 				c.startedAt = time.Now()
