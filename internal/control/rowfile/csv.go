@@ -105,8 +105,9 @@ func (m *mapping) readCSV(lines *lineReader, visit func(Row) error) error {
 	if err != nil {
 		return err
 	}
-	// titleLine is that of the previous row, if the file has titles and that row has no value.
-	titleLine := 0
+	// rowLine is that of the previous row if it is valid, and titleCount counts the titles since. With fewer than the
+	// first part has, that row can be another title, or end with one because its part lacks the last line ending.
+	rowLine, titleCount := 0, 0
 	for record := new(csvRecord); ; {
 		if err := header.readRecord(lines, record); errors.Is(err, io.EOF) {
 			return nil
@@ -115,10 +116,12 @@ func (m *mapping) readCSV(lines *lineReader, visit func(Row) error) error {
 		}
 		row := Row{Line: record.line}
 		switch names := m.parseNames(record.fields); {
-		case record.quoteError == nil && !slices.ContainsFunc(record.fields, hasText):
-			continue
 		case header.isTitle(record):
-			titleLine = 0
+			if slices.Index(header.titles[titleCount:], trimLineEnding(record.lines[0])) == 0 {
+				titleCount++
+			}
+			continue
+		case record.quoteError == nil && !slices.ContainsFunc(record.fields, hasText):
 			continue
 		case record.quoteError != nil:
 			row.Err = record.quoteError
@@ -126,14 +129,15 @@ func (m *mapping) readCSV(lines *lineReader, visit func(Row) error) error {
 			row = m.buildCSVRow(record.line, &header, record.fields)
 		case !slices.Equal(names, header.names):
 			row.Err = fmt.Errorf("this header has other columns than that on line %d; import each part by itself", header.line)
-		case titleLine != 0:
+		case rowLine != 0 && titleCount < len(header.titles):
 			row.Err = fmt.Errorf("line %d above this repeated header can be a title or a row; delete the header, "+
-				"and that line if it is a title", titleLine)
+				"and any title on that line", rowLine)
 		default:
+			rowLine = 0
 			continue
 		}
-		if titleLine = 0; len(header.titles) > 0 && row.Err == nil && len(row.Value) == 0 {
-			titleLine = row.Line
+		if rowLine, titleCount = 0, 0; row.Err == nil {
+			rowLine = row.Line
 		}
 		if err := visit(row); err != nil {
 			return err

@@ -130,6 +130,8 @@ func TestConcatenatedFilesGiveOnlyTheirRows(t *testing.T) {
 	}
 	for content, expectedText := range map[string]string{
 		"key,value\na,1\nvalue,key\n":                   "line 3: this header has other columns than that on line 1",
+		"Store,1\nkey,value\nStore,2\nkey,value\n":      "line 4: line 3 above this repeated header can be a title",
+		"List\nkey,value\na,1List\nkey,value\n":         "line 4: line 3 above this repeated header can be a title",
 		"Page 1,\nkey,value\na,1\nPage 2,\nkey,value\n": "line 5: line 4 above this repeated header can be a title",
 	} {
 		rows, err := describeRows(content, Options{})
