@@ -38,10 +38,12 @@ func Check(ctx context.Context, url string, cfg *config.Config, connectorCount i
 		}
 		findings, servers, hostCount = append(findings, hostFindings...), append(servers, hostServers...), hostCount+max(1, len(hostServers))
 	}
-	if !slices.ContainsFunc(servers, func(server *catalog.Server) bool { return !server.IsStandby }) {
+	primaryIndex := slices.IndexFunc(servers, func(server *catalog.Server) bool { return !server.IsStandby })
+	if primaryIndex < 0 {
 		return nil, errors.Join(append([]error{errors.New("no primary server could be checked")}, failures...)...)
 	}
 	findings = append(catalog.CheckServers(servers, hostCount, connectorCount, cfg.Postgres.HasExternalFencing), findings...)
+	servers[primaryIndex].AdaptFindings(findings)
 	if slices.ContainsFunc(findings, func(finding catalog.Finding) bool {
 		return finding.Table != "" && finding.SQL == "" && !finding.ConcernsView && !finding.IsWarning
 	}) {
@@ -88,11 +90,11 @@ func checkAddress(ctx context.Context, host *pgx.ConnConfig, name string, cfg *c
 	if err != nil || server.IsStandby {
 		return nil, server, err
 	}
-	findings, err := checkPrimary(ctx, conn, host, cfg, connectorCount)
+	findings, err := checkPrimary(ctx, conn, host, server, cfg, connectorCount)
 	return findings, server, err
 }
 
-func checkPrimary(ctx context.Context, conn *pgx.Conn, host *pgx.ConnConfig, cfg *config.Config, connectorCount int) ([]catalog.Finding, error) {
+func checkPrimary(ctx context.Context, conn *pgx.Conn, host *pgx.ConnConfig, server *catalog.Server, cfg *config.Config, connectorCount int) ([]catalog.Finding, error) {
 	inspected, err := inspectDatabase(ctx, conn, cfg.Postgres.Name, cfg)
 	if err != nil {
 		return nil, err
@@ -117,7 +119,7 @@ func checkPrimary(ctx context.Context, conn *pgx.Conn, host *pgx.ConnConfig, cfg
 	}
 	finding := catalog.Finding{Problem: "a replication connection fails: " + err.Error()}
 	if hasErrorCode(err, codeInsufficientPrivilege) {
-		finding.SQL = "ALTER ROLE " + catalog.QuoteName(host.User) + " REPLICATION;"
+		finding.SQL = server.FormatReplicationGrant(host.User)
 	}
 	return append(append(findings, finding), inspected.Findings...), nil
 }

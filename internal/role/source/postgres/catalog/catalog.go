@@ -40,6 +40,8 @@ type Finding struct {
 	SQL string
 	// YAML is text for the configuration file, and is printed as a comment.
 	YAML string
+	// setting is the name of the server's setting that SQL changes, or "".
+	setting string
 	// Hazard says why SQL may run only after other steps, and is printed as a comment.
 	Hazard string
 	// IsPrerequisite says that the SQL of other findings fails, or is unsafe, until this one is repaired.

@@ -71,7 +71,7 @@ func (c *Catalog) checkStandbyNames(serverName string) {
 
 // serverSQL takes the prefix of the connectors' slots. A physical WAL sender has no database. The source of a setting
 // shows whether the connector's own role hides the server's value.
-const serverSQL = `SELECT pg_is_in_recovery(), pg_postmaster_start_time(), current_setting('server_version_num')::integer,
+const serverSQL = `SELECT ` + hostingSQL + `, pg_is_in_recovery(), pg_postmaster_start_time(), current_setting('server_version_num')::integer,
 	current_setting('cluster_name'), current_setting('synchronous_standby_names'),
 	ARRAY(SELECT r.application_name FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
 		WHERE datid IS NULL AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal')),
@@ -91,6 +91,7 @@ const serverSQL = `SELECT pg_is_in_recovery(), pg_postmaster_start_time(), curre
 type Server struct {
 	Address   string
 	IsStandby bool
+	hosting   hosting
 	startedAt time.Time
 	version   int
 	// name is cluster_name, and connectedNames are the application names of the server's own standbys.
@@ -109,7 +110,7 @@ type Server struct {
 // ReadServer needs a connection that has not set synchronous_commit. slotPrefix selects the connectors' slots.
 func ReadServer(ctx context.Context, conn *pgx.Conn, address, slotPrefix string) (*Server, error) {
 	s := &Server{Address: address}
-	return s, conn.QueryRow(ctx, serverSQL, slotPrefix).Scan(&s.IsStandby, &s.startedAt, &s.version, &s.name, &s.standbyNames, &s.connectedNames, &s.idleSlots,
+	return s, conn.QueryRow(ctx, serverSQL, slotPrefix).Scan(&s.hosting, &s.IsStandby, &s.startedAt, &s.version, &s.name, &s.standbyNames, &s.connectedNames, &s.idleSlots,
 		&s.localCommits, &s.slotLossSettings, &s.maxSlotCount, &s.otherSlotCount, &s.maxSenderCount, &s.otherSenderCount)
 }
 
@@ -209,10 +210,8 @@ func (s *Server) checkStandby(primary *Server, connectorCount int) (findings []F
 // checkCapacity returns a finding unless connectorCount connectors can each have a slot and a sender on the primary s.
 func (s *Server) checkCapacity(listedCount, connectorCount int) (findings []Finding) {
 	newFinding := func(name string, actual, required int) Finding {
-		return Finding{
-			Problem: fmt.Sprintf("%s=%d, expected at least %d; the change needs a restart", name, actual, required),
-			SQL:     fmt.Sprintf("ALTER SYSTEM SET %s = %d;", name, required),
-		}
+		problem := fmt.Sprintf("%s=%d, expected at least %d; the change needs a restart", name, actual, required)
+		return newSettingFinding(name, strconv.Itoa(required), problem)
 	}
 	if required := s.otherSlotCount + connectorCount; s.maxSlotCount < required {
 		findings = append(findings, newFinding("max_replication_slots", s.maxSlotCount, required))

@@ -61,13 +61,16 @@ func (c *Catalog) checkSettings(row pgx.Row) error {
 		c.addError(fmt.Sprintf("GRANT EXECUTE ON FUNCTION %s TO %s;", function, c.role), "role %s may not call %s", c.role, function)
 	}
 	if walLevel != "logical" {
-		c.addError("ALTER SYSTEM SET wal_level = logical;", "wal_level=%s, expected logical; the change needs a restart", walLevel)
+		c.addFinding(newSettingFinding("wal_level", "logical", "wal_level="+walLevel+", expected logical; the change needs a restart"))
 	}
 	if keepSize == "-1" && len(otherSlots) > 0 {
 		c.addError("", "max_slot_wal_keep_size=-1, so a stopped connector would retain WAL without limit; set a limit that the slots %s, which it can invalidate too, stay within",
 			strings.Join(otherSlots, ", "))
 	} else if keepSize == "-1" {
-		c.addError("ALTER SYSTEM SET max_slot_wal_keep_size = '16GB';"+reloadSQL, "max_slot_wal_keep_size=-1, so a stopped connector would retain WAL without limit")
+		finding := newSettingFinding("max_slot_wal_keep_size", "'16GB'",
+			"max_slot_wal_keep_size=-1, so a stopped connector would retain WAL without limit")
+		finding.SQL += reloadSQL
+		c.addFinding(finding)
 	}
 	if fsync != "on" {
 		c.addFinding(Finding{IsWarning: true, Problem: "fsync=off, so a power loss can lose acknowledged writes"})
