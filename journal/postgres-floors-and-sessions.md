@@ -29,6 +29,10 @@ The median call took 4.8-4.9 ms, as in cd0fa5f (three alternating runs of 200 ca
 +    cluster.prepare_database(CONFIG)
 ```
 
+The first run of the connector's tests on PostgreSQL 17.10 failed nine of them: a standby that is promoted before its first restartpoint after the setup
+has a zeroed `confirmed_index`, which stopped every connector for good. Plain SQL shows the same on 17.10, and not on 18.6. `ALTER SEQUENCE RESTART` fails too, so a connector now has
+a function recreate the sequence.
+
 ## Session settings
 
 A pooler that ignored `extra_float_digits` made connectors serve rounded numbers. To refuse such poolers would refuse working setups, so every connection

@@ -41,3 +41,11 @@ func (s *session) sendConfirmation(ctx context.Context) error {
 		return s.control.SendBatch(ctx, &batch).Close()
 	})
 }
+
+// repairSequence replaces the sequence if a promotion has damaged it.
+func (s *session) repairSequence(ctx context.Context) error {
+	if !s.catalog.HasCurrentFloor {
+		return nil
+	}
+	return s.execute(ctx, "SELECT "+s.schema+".repair_sequence()")
+}

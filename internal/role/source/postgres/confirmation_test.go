@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"os"
 	"os/exec"
 	"strings"
 	"sync"
@@ -152,4 +153,18 @@ func TestCheckUpgradesGetFloorBesideRunningConnector(t *testing.T) {
 	// A standby cannot read an unlogged sequence.
 	output, err := exec.Command("pg_dump", pgtest.FormatURL(f.server.StartStandby("standby"))).CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+// The zeroed page is what a promotion can leave on PostgreSQL 17.10.
+func TestConnectorRepairsDamagedSequence(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable+"; CREATE ROLE reader LOGIN REPLICATION", plainMapping)
+	f.url = strings.Replace(f.url, "postgres@", "reader@", 1)
+	f.completeSetup()
+	path := pgtest.Query[string](f.server, "SELECT current_setting('data_directory') || '/' || pg_relation_filepath('freshpath.confirmed_index')")
+	f.server.Stop()
+	require.NoError(t, os.WriteFile(path, make([]byte, 8192), 0o600))
+	f.server.Start()
+	f.startConnector("a").requireRows("price:1", "100")
+	f.server.Execute(floorSQL)
 }

@@ -115,6 +115,9 @@ func (s *session) run(ctx context.Context) error {
 // prepareStore returns once the Store holds a state from which the session's slot continues, and the
 // session holds the shared lock.
 func (s *session) prepareStore(ctx context.Context) error {
+	if err := s.repairSequence(ctx); err != nil {
+		return err
+	}
 	if err := s.verifyHistory(ctx); err != nil {
 		return err
 	}

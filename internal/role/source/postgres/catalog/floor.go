@@ -55,24 +55,34 @@ BEGIN
     USING HINT = 'Earlier commits stand. Call get_floor again.';
 END `
 
-// floorSQL takes the schema, the result of formatConfirmationGrant, and the function's body.
-const floorSQL = `CREATE UNLOGGED SEQUENCE IF NOT EXISTS %[1]s.` + ConfirmationSequence + `;
-GRANT SELECT ON SEQUENCE %[1]s.` + ConfirmationSequence + ` TO PUBLIC;
-%[2]s
-CREATE OR REPLACE FUNCTION %[1]s.get_floor() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = ` + SearchPath + ` SET standard_conforming_strings = on AS $$%[3]s$$;`
-
-// writersGrantSQL takes the schema. Running connectors may use other roles than the one that has checked the database, and
-// would fail as soon as the sequence exists. A role that may update the state table already controls get_floor.
-const writersGrantSQL = `DO $$
-DECLARE writer text;
+// sequenceSQL is PL/pgSQL that creates ConfirmationSequence, and takes the schema. Running connectors may use other roles
+// than the one that has checked the database. A role that may update the state table already controls get_floor.
+const sequenceSQL = `DECLARE writer text;
 BEGIN
+  CREATE UNLOGGED SEQUENCE IF NOT EXISTS %[1]s.` + ConfirmationSequence + `;
+  GRANT SELECT ON SEQUENCE %[1]s.` + ConfirmationSequence + ` TO PUBLIC;
   FOR writer IN SELECT coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') FROM pg_class, aclexplode(coalesce(relacl, acldefault('r', relowner)))
     WHERE oid = '%[1]s.state'::regclass AND privilege_type = 'UPDATE'
   LOOP
     EXECUTE 'GRANT UPDATE ON SEQUENCE %[1]s.` + ConfirmationSequence + ` TO ' || writer;
   END LOOP;
-END $$;`
+END`
+
+// floorSQL takes the schema, the result of formatConfirmationGrant, and the body of get_floor. On PostgreSQL 17.10, an
+// unlogged sequence has no row after a promotion that precedes the standby's first restartpoint since its creation.
+// Only its owner can replace it, so repair_sequence does that for the connector, and nothing otherwise.
+const floorSQL = `DO $$` + sequenceSQL + `$$;
+%[2]s
+CREATE OR REPLACE FUNCTION %[1]s.repair_sequence() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = ` + SearchPath + ` AS $$
+BEGIN
+  IF EXISTS (TABLE %[1]s.` + ConfirmationSequence + `) THEN RETURN; END IF;
+  DROP SEQUENCE %[1]s.` + ConfirmationSequence + `;
+` + sequenceSQL + `;
+END $$;
+GRANT EXECUTE ON FUNCTION %[1]s.repair_sequence() TO PUBLIC;
+CREATE OR REPLACE FUNCTION %[1]s.get_floor() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = ` + SearchPath + ` SET standard_conforming_strings = on AS $$%[3]s$$;`
 
 func (c *Catalog) formatConfirmationGrant() string {
 	return fmt.Sprintf("GRANT UPDATE ON SEQUENCE %s.%s TO %s;", c.schema, ConfirmationSequence, c.role)
@@ -93,10 +103,10 @@ func isSameBody(actual, expected string) bool {
 func (c *Catalog) newFloorUpgrade() Finding {
 	return Finding{
 		Problem: "function " + c.schema + ".get_floor() is from an earlier release, whose floors can miss a write",
-		SQL:     formatTransaction(c.formatFloorSQL(), fmt.Sprintf(writersGrantSQL, c.schema)),
+		SQL:     formatTransaction(c.formatFloorSQL()),
 	}
 }
 
-func formatTransaction(statements ...string) string {
-	return "BEGIN; SET LOCAL search_path = " + SearchPath + ";\n" + strings.Join(statements, "\n") + "\nCOMMIT;"
+func formatTransaction(sql string) string {
+	return "BEGIN; SET LOCAL search_path = " + SearchPath + ";\n" + sql + "\nCOMMIT;"
 }
