@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // maxAlternativeCount bounds the work of finding a member, which could otherwise multiply with each stacked view.
@@ -28,6 +29,8 @@ func unifyTypes(types ...*valueType) (*valueType, []converter) {
 	for i, t := range types {
 		if t.kind == kindLiteral && anchor.parsesLiterals() && anchor.checkLiterals(t) == nil {
 			t, converters[i] = anchor, newStringConverter(anchor.parseText)
+		} else if t.kind == kindLiteral && anchor.ignoresPaddingOf(t) {
+			converters[i] = newStringConverter(func(text string) (any, error) { return strings.TrimRight(text, " "), nil })
 		} else {
 			converters[i] = t.newDecoder()
 		}

@@ -211,3 +211,13 @@ func TestFloatBesideUndeclaredMemberGivesNoWrongRow(t *testing.T) {
 	grouped := migrateView(`key: "v:<row.details.n ?? score>", aggregate: {n: count()}`)
 	require.Contains(t, grouped.Refusal, "different groups")
 }
+
+func TestLiteralBesidePaddedColumnsLosesItsPadding(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute("CREATE TABLE facts (code char(3), id int, other char(3), PRIMARY KEY (code, id))",
+		"INSERT INTO facts VALUES ('DE', 1)")
+	d := loadDatabase(t, server, map[string]string{"fact": formatMapping("facts", "fact:code:id")})
+	views := map[string]string{"v": `from: "fact:<code>:<id>", key: "v:<id>", select: "max(row.other ?? code, 'DE ') == code"`}
+	require.Equal(t, "true", d.buildView(d.compileView(d.formatConfig([]string{"fact"}, views), false).View).readRow("v:1"))
+}

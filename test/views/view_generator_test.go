@@ -95,6 +95,10 @@ func (g *viewGenerator) addView(name, format string, arguments ...any) {
 // addLowerProjection makes the next view read a view that has one expression in its key, and two as its fields.
 func (g *viewGenerator) addLowerProjection() {
 	part := g.generateValue(g.selectFamily(), 1)
+	for g.viewCase.isUntyped && strings.Contains(part.text, "details.cents") {
+		// A key part that is rendered from a member of any type is text, unlike the number in the SQL.
+		part = g.generateValue(g.selectFamily(), 1)
+	}
 	first, second := g.generateValue(part.column.family, 1), g.generateValue(g.selectFamily(), 1)
 	layout := "lower:" + selectRandom(g.random, []string{"<id>:<part>", "{<id>}:<part>", "<part>:<id>", "<part>-<id>"})
 	key := strings.NewReplacer("<id>", "<row.id>", "<part>", "<"+part.text+">").Replace(layout)
