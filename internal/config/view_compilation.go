@@ -46,7 +46,11 @@ func (b *builder) compileView(view *View) {
 		}
 	}
 	if len(mistakes) > 0 {
-		view.Refusal = fmt.Sprintf("the definition of view %s needs an edit, and `freshpath config apply`: %v", view.Name, mistakes[0].Err)
+		view.Refusal = fmt.Sprintf(
+			"the definition of view %s needs an edit, and `freshpath config apply`: %v",
+			view.Name,
+			mistakes[0].Err,
+		)
 	}
 	for _, name := range view.Inputs {
 		switch input := b.findTable(name); {

@@ -64,7 +64,10 @@ func (d *Definition) ListExpressions() (listed []*TypedExpression) {
 		text := e.field.Node.Value
 		offset += strings.Index(text[offset:], delimiter) + len(delimiter)
 		offset += strings.Index(text[offset:], e.source)
-		listed = append(listed, &TypedExpression{Field: e.field, Offset: offset, Source: e.source, Tree: e.tree, programs: e.programs})
+		listed = append(
+			listed,
+			&TypedExpression{Field: e.field, Offset: offset, Source: e.source, Tree: e.tree, programs: e.programs},
+		)
 		return listed[len(listed)-1]
 	}
 	addPlaceholders := func(key *keyTemplate) {

@@ -35,11 +35,21 @@ type typedCluster struct {
 }
 
 func startTypedCluster(t *testing.T) *typedCluster {
-	c := &typedCluster{t: t, server: pgtest.StartServer(t, pgtest.ConnectorSettings...), executable: testcluster.BuildExecutable(t)}
+	c := &typedCluster{
+		t:          t,
+		server:     pgtest.StartServer(t, pgtest.ConnectorSettings...),
+		executable: testcluster.BuildExecutable(t),
+	}
 	c.server.Execute("CREATE TABLE prices (store int, sku int, size text, PRIMARY KEY (store, sku))",
 		"INSERT INTO prices VALUES (1, 1, '9'), (1, 2, '10')")
 	shape := localcluster.Shape{Sources: 2, Regions: 1, Shards: 2, Replicas: 1, Views: 1, Caches: 1}
-	options := newClusterOptions(t, c.executable, shape, prepareDatabase(t, c.server, typedConfig), pgtest.FormatURL(c.server))
+	options := newClusterOptions(
+		t,
+		c.executable,
+		shape,
+		prepareDatabase(t, c.server, typedConfig),
+		pgtest.FormatURL(c.server),
+	)
 	c.cluster, c.directory = testcluster.Start(t, options), options.Directory
 	c.client, c.httpAddress = dialCluster(t, c.cluster), c.cluster.GetManifest().SelectNodes("cache", "")[0].HTTPAddress
 	return c
@@ -80,7 +90,11 @@ func TestViewsFollowTheTypesOfTheirColumns(t *testing.T) {
 	c.server.Execute("ALTER TABLE prices ALTER size TYPE int USING size::int")
 	c.requireValue("lowest:{1}", `{"size":9}`)
 
-	mistaken := testcluster.WriteFile(t, "shop.yaml", strings.Replace(typedConfig, "min(row.size)", "min(lower(row.size))", 1))
+	mistaken := testcluster.WriteFile(
+		t,
+		"shop.yaml",
+		strings.Replace(typedConfig, "min(row.size)", "min(lower(row.size))", 1),
+	)
 	output, exitCode := c.runCommand("config", "apply", mistaken)
 	require.NotZero(t, exitCode)
 	require.Contains(t, output, "shop.yaml:5: views.lowest.aggregate.size")
@@ -106,7 +120,10 @@ func TestNewTypesAreNotAppliedToRowsFromBeforeTheirDDL(t *testing.T) {
 	t.Parallel()
 	c := startTypedCluster(t)
 	setLag := func(lag time.Duration) {
-		_, err := c.cluster.InjectFault(t.Context(), localcluster.Action{Kind: localcluster.ActionLag, Nodes: "replica", Duration: lag})
+		_, err := c.cluster.InjectFault(
+			t.Context(),
+			localcluster.Action{Kind: localcluster.ActionLag, Nodes: "replica", Duration: lag},
+		)
 		require.NoError(t, err)
 	}
 	c.requireValue("is_nine:{1}:1", "true")
@@ -137,11 +154,27 @@ func TestKeyThatNoMappingProducesIsAnErrorOnEveryInterface(t *testing.T) {
 		require.ErrorContains(t, err, "{<store", key)
 		for _, command := range []string{"GET", "MGET", "EXISTS", "FGET", "FMGET"} {
 			arguments := map[string][]any{"MGET": {"price:{1}:1"}, "FMGET": {1}}[command]
-			require.ErrorContains(t, redisClient.Do(t.Context(), append(append([]any{command}, arguments...), key)...).Err(), cause, command, key)
+			require.ErrorContains(
+				t,
+				redisClient.Do(t.Context(), append(append([]any{command}, arguments...), key)...).Err(),
+				cause,
+				command,
+				key,
+			)
 		}
-		require.ErrorContains(t, node.CallNode(t.Context(), http.MethodGet, c.httpAddress, "/v1/keys/"+url.PathEscape(key), nil, &struct{}{}), cause, key)
+		require.ErrorContains(
+			t,
+			node.CallNode(t.Context(), http.MethodGet, c.httpAddress, "/v1/keys/"+url.PathEscape(key), nil, &struct{}{}),
+			cause,
+			key,
+		)
 		body := strings.NewReader(`{"keys": ["price:{1}:1", "` + key + `"]}`)
-		require.ErrorContains(t, node.CallNode(t.Context(), http.MethodPost, c.httpAddress, "/v1/read", body, &struct{}{}), cause, key)
+		require.ErrorContains(
+			t,
+			node.CallNode(t.Context(), http.MethodPost, c.httpAddress, "/v1/read", body, &struct{}{}),
+			cause,
+			key,
+		)
 	}
 	for _, command := range []string{"get", "explain"} {
 		output, exitCode := c.runCommand(command, "price:1:1")

@@ -47,7 +47,10 @@ func (g *expressionGenerator) selectFamily() string { return g.selectName("").co
 
 // selectName returns a name of family, or of any if that is "".
 func (g *expressionGenerator) selectName(family string) operand {
-	names := slices.DeleteFunc(slices.Clone(g.names), func(name operand) bool { return family != "" && name.column.family != family })
+	names := slices.DeleteFunc(
+		slices.Clone(g.names),
+		func(name operand) bool { return family != "" && name.column.family != family },
+	)
 	parts := slices.DeleteFunc(slices.Clone(names), func(name operand) bool { return !name.hasKeyPart })
 	if len(parts) > 0 && g.hasChance(55) {
 		return selectRandom(g.random, parts)
@@ -119,7 +122,11 @@ func (g *expressionGenerator) generateComputation(left, right operand) operand {
 	var formats [][2]string
 	switch family := left.column.family; {
 	case family == "number" && !left.isInexact && !right.isInexact:
-		formats = [][2]string{{"(%s + %s)", "(%s::numeric + %s)"}, {"(%s * %s)", "(%s::numeric * %s)"}, {"abs(%s - %s)", "abs(%s::numeric - %s)"}}
+		formats = [][2]string{
+			{"(%s + %s)", "(%s::numeric + %s)"},
+			{"(%s * %s)", "(%s::numeric * %s)"},
+			{"abs(%s - %s)", "abs(%s::numeric - %s)"},
+		}
 		if g.isUntyped && left.hasKeyPart && right.hasKeyPart {
 			// cd0fa5f concatenates two key parts.
 			formats = formats[1:]
@@ -129,7 +136,13 @@ func (g *expressionGenerator) generateComputation(left, right operand) operand {
 		formats = [][2]string{{"trim(%s)%.0s", "btrim(%s)%.0s"}}
 	case family == "text":
 		formats = [][2]string{
-			{"lower(%s)%.0s", "lower(%s)%.0s"}, {"upper(%s)%.0s", "upper(%s)%.0s"}, {"(%s + %s)", "(%s || %s)"}, {"%s[0:2]%.0s", "left(%s, 2)%.0s"},
+			{
+				"lower(%s)%.0s",
+				"lower(%s)%.0s",
+			},
+			{"upper(%s)%.0s", "upper(%s)%.0s"},
+			{"(%s + %s)", "(%s || %s)"},
+			{"%s[0:2]%.0s", "left(%s, 2)%.0s"},
 		}
 	default:
 		return left
@@ -142,7 +155,10 @@ func (g *expressionGenerator) generateCondition(depth int) operand {
 	if depth == 0 || g.hasChance(75) {
 		return g.generateComparison()
 	}
-	formats := selectRandom(g.random, [][2]string{{"(%s && %s)", "(%s AND %s)"}, {"(%s || %s)", "(%s OR %s)"}, {"(%s && not (%s))", "(%s AND NOT %s)"}})
+	formats := selectRandom(
+		g.random,
+		[][2]string{{"(%s && %s)", "(%s AND %s)"}, {"(%s || %s)", "(%s OR %s)"}, {"(%s && not (%s))", "(%s AND NOT %s)"}},
+	)
 	return combine(formats[0], formats[1], g.generateCondition(depth-1), g.generateCondition(depth-1))
 }
 
@@ -165,7 +181,11 @@ func (g *expressionGenerator) generateComparison() operand {
 		return combine("%s in [%s]", "coalesce(%s IN (%s), false)", left, list)
 	case choice < 7 && family == "text":
 		formats := selectRandom(g.random, [][2]string{
-			{"%s startsWith %s", "coalesce(starts_with(%s, %s), false)"}, {"%s contains %s", "coalesce(strpos(%s, %s) > 0, false)"},
+			{
+				"%s startsWith %s",
+				"coalesce(starts_with(%s, %s), false)",
+			},
+			{"%s contains %s", "coalesce(strpos(%s, %s) > 0, false)"},
 			{"%s endsWith %s", "coalesce(starts_with(reverse(%s), reverse(%s)), false)"},
 		})
 		return combine(formats[0], formats[1], left, g.addDefault(right))

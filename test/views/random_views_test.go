@@ -32,7 +32,9 @@ var (
 	caseCount = flag.Int("cases", 4*casesPerDatabase, "the number of cases of TestRandomViewsEqualSQL")
 	seed      = flag.Uint64("seed", 1, "the seed of TestRandomViewsEqualSQL")
 	// variableText matches what differs between two refusals with one cause.
-	variableText = regexp.MustCompile(`"(\\.|[^"\\])*"|<[^<>]*>|(,| at) column \d+|view[ =]\w+|\b(fact|lookup|required|nullable)_\w+`)
+	variableText = regexp.MustCompile(
+		`"(\\.|[^"\\])*"|<[^<>]*>|(,| at) column \d+|view[ =]\w+|\b(fact|lookup|required|nullable)_\w+`,
+	)
 )
 
 type outcome int
@@ -78,7 +80,14 @@ func TestRandomViewsEqualSQL(t *testing.T) {
 	}
 	for _, category := range slices.Sorted(maps.Keys(counts)) {
 		c := counts[category]
-		t.Logf("%-16s equal=%d rejected=%d row_refused=%d wrong=%d", category, c[outcomeEqual], c[outcomeRejected], c[outcomeRowRefused], c[outcomeWrong])
+		t.Logf(
+			"%-16s equal=%d rejected=%d row_refused=%d wrong=%d",
+			category,
+			c[outcomeEqual],
+			c[outcomeRejected],
+			c[outcomeRowRefused],
+			c[outcomeWrong],
+		)
 		if 100*c[outcomeEqual] < minEqualPercent*(c[outcomeEqual]+c[outcomeRejected]+c[outcomeRowRefused]) {
 			t.Errorf("fewer than %d%% of the cases of category=%q have no refusal", minEqualPercent, category)
 		}
@@ -125,7 +134,8 @@ func (d *database) compareCase(c *viewCase) (result outcome, detail string) {
 			return outcomeWrong, fmt.Sprintf("key=%q actual=%s expected=%s%s", key, value, expected[key], expectedGroups)
 		}
 	}
-	if result == outcomeEqual && len(actual) < len(expectedGroups) && built[0].GetFailureCount()+built[1].GetFailureCount() > 0 {
+	if result == outcomeEqual && len(actual) < len(expectedGroups) &&
+		built[0].GetFailureCount()+built[1].GetFailureCount() > 0 {
 		result, detail = outcomeRowRefused, "a row: the key of its group cannot be computed"
 	}
 	if expectedGroups != nil && result == outcomeEqual && len(actual) != len(expectedGroups) {
@@ -218,6 +228,12 @@ func TestLiteralBesidePaddedColumnsLosesItsPadding(t *testing.T) {
 	server.Execute("CREATE TABLE facts (code char(3), id int, other char(3), PRIMARY KEY (code, id))",
 		"INSERT INTO facts VALUES ('DE', 1)")
 	d := loadDatabase(t, server, map[string]string{"fact": formatMapping("facts", "fact:code:id")})
-	views := map[string]string{"v": `from: "fact:<code>:<id>", key: "v:<id>", select: "max(row.other ?? code, 'DE ') == code"`}
-	require.Equal(t, "true", d.buildView(d.compileView(d.formatConfig([]string{"fact"}, views), false).View).readRow("v:1"))
+	views := map[string]string{
+		"v": `from: "fact:<code>:<id>", key: "v:<id>", select: "max(row.other ?? code, 'DE ') == code"`,
+	}
+	require.Equal(
+		t,
+		"true",
+		d.buildView(d.compileView(d.formatConfig([]string{"fact"}, views), false).View).readRow("v:1"),
+	)
 }

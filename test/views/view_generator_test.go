@@ -55,7 +55,10 @@ func generateCase(random *rand.Rand, facts, lookups []*mappedTable) *viewCase {
 		"condition": g.addCondition, "value": g.addValue, "join": g.addJoin, "group": g.addGroup, "sort": g.addSort,
 		"join to a group": g.addJoinToGroup,
 	}
-	g.kind = selectRandom(random, []string{"condition", "condition", "condition", "value", "join", "join", "group", "sort", "join to a group"})
+	g.kind = selectRandom(
+		random,
+		[]string{"condition", "condition", "condition", "value", "join", "join", "group", "sort", "join to a group"},
+	)
 	kinds[g.kind]()
 	return &g.viewCase
 }
@@ -70,7 +73,13 @@ func (g *viewGenerator) readFacts(table *mappedTable) {
 	for _, column := range columnTypes {
 		for _, prefix := range []string{"required_", "nullable_"} {
 			name := prefix + column.name
-			field := operand{text: "row." + name, sql: name, column: column, isNullable: prefix == "nullable_", isInexact: column.name == "float"}
+			field := operand{
+				text:       "row." + name,
+				sql:        name,
+				column:     column,
+				isNullable: prefix == "nullable_",
+				isInexact:  column.name == "float",
+			}
 			g.names = append(g.names, field)
 			if i := slices.Index(table.keyTypes, column); i >= 0 && !field.isNullable {
 				field.text, field.hasKeyPart, field.separator = "ab"[i:i+1], true, table.findSeparator("<"+"AB"[i:i+1]+">")
@@ -109,7 +118,12 @@ func (g *viewGenerator) addLowerProjection() {
 }
 
 func (g *viewGenerator) selectForEachFact(valueSQL, conditionSQL string) {
-	g.sql = fmt.Sprintf("SELECT 'v:' || id, jsonb_build_object('result', %s) FROM facts WHERE %s AND %s", valueSQL, g.filterSQL, conditionSQL)
+	g.sql = fmt.Sprintf(
+		"SELECT 'v:' || id, jsonb_build_object('result', %s) FROM facts WHERE %s AND %s",
+		valueSQL,
+		g.filterSQL,
+		conditionSQL,
+	)
 }
 
 func (g *viewGenerator) addCondition() {
@@ -122,7 +136,8 @@ func (g *viewGenerator) addCondition() {
 // so does a literal beside a type without a parser, or beside char(n).
 func (g *viewGenerator) addValue() {
 	g.names = slices.DeleteFunc(g.names, func(name operand) bool {
-		return name.hasKeyPart || slices.Contains([]string{"padded", "money", "interval", "inet", "bytea"}, name.column.family)
+		return name.hasKeyPart ||
+			slices.Contains([]string{"padded", "money", "interval", "inet", "bytea"}, name.column.family)
 	})
 	g.names = append(g.names, operand{text: "row.id", sql: "id", column: findColumnType("integer")})
 	value := g.generateValue(g.selectFamily(), 2)
@@ -148,13 +163,24 @@ func (g *viewGenerator) addGroup() {
 	}
 	key := fmt.Sprintf(selectRandom(g.random, []string{"v:<%s>:<%s>", "v:{<%s>}:<%s>"}), first.text, second.text)
 	g.addView("v", `key: %q, aggregate: {count: count(), members: "sum(2 ** row.id)", last: max(row.id)}`, key)
-	g.sql = fmt.Sprintf(`SELECT NULL, jsonb_build_object('count', count(*), 'members', sum(1 << id), 'last', max(id)) FROM facts
-		WHERE %s AND %s IS NOT NULL AND %s IS NOT NULL GROUP BY %[2]s, %[3]s`, g.filterSQL, first.sql, second.sql)
+	g.sql = fmt.Sprintf(
+		`SELECT NULL, jsonb_build_object('count', count(*), 'members', sum(1 << id), 'last', max(id)) FROM facts
+		WHERE %s AND %s IS NOT NULL AND %s IS NOT NULL GROUP BY %[2]s, %[3]s`,
+		g.filterSQL,
+		first.sql,
+		second.sql,
+	)
 }
 
 func (g *viewGenerator) addSort() {
 	rank, order := g.generateValue(g.selectFamily(), 2), selectRandom(g.random, []string{"asc", "desc"})
-	g.addView("v", `where: %q, key: "v:all", top: {limit: 9, by: %q, order: %s}, select: row.id`, rank.text+" != nil", rank.text, order)
+	g.addView(
+		"v",
+		`where: %q, key: "v:all", top: {limit: 9, by: %q, order: %s}, select: row.id`,
+		rank.text+" != nil",
+		rank.text,
+		order,
+	)
 	g.sql = fmt.Sprintf(`SELECT 'v:all', to_jsonb(ids) FROM (SELECT ARRAY(SELECT id FROM facts WHERE %s AND %s IS NOT NULL
 		ORDER BY %[2]s %s, array_position(%s, id) LIMIT 9) AS ids) WHERE ids <> '{}'`, g.filterSQL, rank.sql, order, inputOrderMarker)
 }
@@ -165,10 +191,28 @@ func (g *viewGenerator) addJoinToGroup() {
 	joined := g.generateValue(grouped.column.family, 1)
 	layout := selectRandom(g.random, []string{"groups:<%s>", "groups:{<%s>}"})
 	extremum := selectRandom(g.random, [][2]string{{"min", "ASC"}, {"max", "DESC"}})
-	g.addView("groups", "key: %q, aggregate: {size: count(), extreme: %q}", fmt.Sprintf(layout, grouped.text), extremum[0]+"("+ranked.text+")")
+	g.addView(
+		"groups",
+		"key: %q, aggregate: {size: count(), extreme: %q}",
+		fmt.Sprintf(layout, grouped.text),
+		extremum[0]+"("+ranked.text+")",
+	)
 	g.addView("v", `join: {joined: %q}, key: "v:<id>", select: {result: %q}`,
 		fmt.Sprintf(layout, joined.text), "[joined.size ?? 0, joined.extreme == "+ranked.text+"]")
-	members := fmt.Sprintf("FROM (SELECT %s AS grouped, %s AS ranked FROM facts WHERE %s) WHERE grouped = %s", grouped.sql, ranked.sql, g.filterSQL, joined.sql)
-	g.selectForEachFact(fmt.Sprintf("jsonb_build_array((SELECT count(*) %s), (SELECT ranked %[1]s ORDER BY 1 %s NULLS LAST LIMIT 1) IS NOT DISTINCT FROM %s)",
-		members, extremum[1], ranked.sql), "true")
+	members := fmt.Sprintf(
+		"FROM (SELECT %s AS grouped, %s AS ranked FROM facts WHERE %s) WHERE grouped = %s",
+		grouped.sql,
+		ranked.sql,
+		g.filterSQL,
+		joined.sql,
+	)
+	g.selectForEachFact(
+		fmt.Sprintf(
+			"jsonb_build_array((SELECT count(*) %s), (SELECT ranked %[1]s ORDER BY 1 %s NULLS LAST LIMIT 1) IS NOT DISTINCT FROM %s)",
+			members,
+			extremum[1],
+			ranked.sql,
+		),
+		"true",
+	)
 }

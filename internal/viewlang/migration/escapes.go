@@ -34,9 +34,15 @@ type textFlow struct {
 func mergeFlows(flows ...textFlow) (merged textFlow) {
 	for _, flow := range flows {
 		merged = textFlow{
-			variables: slices.Concat(merged.variables, flow.variables), literals: slices.Concat(merged.literals, flow.literals),
-			memberNames: slices.Concat(merged.memberNames, flow.memberNames), hasPlainText: merged.hasPlainText || flow.hasPlainText,
-			isSliced: merged.isSliced || flow.isSliced, isDecoded: merged.isDecoded || flow.isDecoded,
+			variables: slices.Concat(merged.variables, flow.variables),
+			literals:  slices.Concat(merged.literals, flow.literals),
+			memberNames: slices.Concat(
+				merged.memberNames,
+				flow.memberNames,
+			),
+			hasPlainText: merged.hasPlainText || flow.hasPlainText,
+			isSliced:     merged.isSliced || flow.isSliced,
+			isDecoded:    merged.isDecoded || flow.isDecoded,
 		}
 	}
 	return merged
@@ -100,7 +106,10 @@ func (r *escapeRewriter) computeFlow(node ast.Node, isInChoice bool) textFlow {
 	var operands []textFlow
 	for i, operand := range listOperands(node) {
 		isCondition := operator == "?:" && i == 0
-		operands = append(operands, r.traceText(operand, !isCondition && (isInChoice || operator == "??" || operator == "?:")))
+		operands = append(
+			operands,
+			r.traceText(operand, !isCondition && (isInChoice || operator == "??" || operator == "?:")),
+		)
 	}
 	flow := r.applyOperator(operator, operands, isInChoice)
 	if isCompiled && !nodeType.HoldsStrings {

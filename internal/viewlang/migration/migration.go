@@ -48,7 +48,8 @@ type migrator struct {
 func HasTypedFields(field yamlfile.Field) bool {
 	view := field.Copy(mappingDepth).Node
 	top := findEntry(view, "top")
-	return findEntry(view, "members") != nil || findEntry(view, "collate") != nil || top != nil && findEntry(top, "collate") != nil
+	return findEntry(view, "members") != nil || findEntry(view, "collate") != nil ||
+		top != nil && findEntry(top, "collate") != nil
 }
 
 // MigrateView compiles the view in field, for which viewlang.Parse has reported no error. tables holds the mapped SQL
@@ -68,7 +69,9 @@ func MigrateView(field yamlfile.Field, inputs map[string]*viewlang.Schema, table
 		}
 		m.compileView()
 		if m.view.GetDocumentError() != nil {
-			err := errors.New("its migration exceeds a limit of expressions or of declarations; `freshpath config check` prints it")
+			err := errors.New(
+				"its migration exceeds a limit of expressions or of declarations; `freshpath config check` prints it",
+			)
 			m.Mistakes = []viewlang.Mistake{{Field: field, Err: err}}
 			break
 		}
@@ -128,8 +131,15 @@ func (m *migrator) addEntry(node *yaml.Node, name, value string) *yaml.Node {
 		*node = yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle, Line: line}
 	}
 	if findEntry(node, name) == nil {
-		node.Content = append(node.Content,
-			&yaml.Node{Kind: yaml.ScalarNode, Value: name, Line: line}, &yaml.Node{Kind: yaml.ScalarNode, Value: value, Line: line})
+		node.Content = append(
+			node.Content,
+			&yaml.Node{
+				Kind:  yaml.ScalarNode,
+				Value: name,
+				Line:  line,
+			},
+			&yaml.Node{Kind: yaml.ScalarNode, Value: value, Line: line},
+		)
 		m.changeCount++
 	}
 	return findEntry(node, name)

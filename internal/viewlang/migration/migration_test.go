@@ -16,11 +16,28 @@ const viewStart = "v:\n  from: t:<code>:<start>:<id>\n  key: v:<id>\n  "
 
 var testTable = viewlang.Table{
 	KeyLiterals: []string{"t:", ":", ":", ""},
-	KeyColumns:  []viewlang.Column{{Name: "code", Type: "text"}, {Name: "start", Type: "time without time zone"}, {Name: "id", Type: "integer"}},
+	KeyColumns: []viewlang.Column{
+		{Name: "code", Type: "text"},
+		{Name: "start", Type: "time without time zone"},
+		{Name: "id", Type: "integer"},
+	},
 	ValueColumns: []viewlang.Column{
-		{Name: "code", Type: "text"}, {Name: "day", Type: "date"}, {Name: "price", Type: "money"}, {Name: "state", Type: "enum"},
-		{Name: "details", Type: "jsonb"}, {Name: "email", Type: "citext"},
-		{Name: "name", Type: "text", Collation: "sv_SE", Locale: "sv_SE.UTF-8"}, {Name: "title", Type: "text", Collation: "custom"},
+		{
+			Name: "code",
+			Type: "text",
+		},
+		{Name: "day", Type: "date"},
+		{Name: "price", Type: "money"},
+		{Name: "state", Type: "enum"},
+		{Name: "details", Type: "jsonb"},
+		{Name: "email", Type: "citext"},
+		{
+			Name:      "name",
+			Type:      "text",
+			Collation: "sv_SE",
+			Locale:    "sv_SE.UTF-8",
+		},
+		{Name: "title", Type: "text", Collation: "custom"},
 	},
 }
 

@@ -123,7 +123,10 @@ func (m *migrator) repairOperand(e *viewlang.TypedExpression, mistake viewlang.M
 	operandType, _ := e.DescribeNode(mistake.Operand)
 	parent := ast.Find(e.Tree, func(node ast.Node) bool { return slices.Contains(listOperands(node), mistake.Operand) })
 	operator := getOperator(parent)
-	others := slices.DeleteFunc(slices.Clone(listOperands(parent)), func(node ast.Node) bool { return node == mistake.Operand })
+	others := slices.DeleteFunc(
+		slices.Clone(listOperands(parent)),
+		func(node ast.Node) bool { return node == mistake.Operand },
+	)
 	if len(others) != 1 {
 		// The placeholder of a join that spans key parts is text that is already a part of a key.
 		if operandType.IsSpan || parent == nil && !e.IsJoinedValue && m.isInSection(e, "join") {
@@ -136,7 +139,8 @@ func (m *migrator) repairOperand(e *viewlang.TypedExpression, mistake viewlang.M
 	if slices.Contains(orderingOperators, operator) {
 		m.completePrefix(e, parent, operandType)
 	} else if literals := listLiterals(others[0]); literals != nil {
-		isTextual = isTextual || !slices.ContainsFunc(literals, func(text string) bool { return !isOnlySpelling(operandType, text) })
+		isTextual = isTextual ||
+			!slices.ContainsFunc(literals, func(text string) bool { return !isOnlySpelling(operandType, text) })
 	} else {
 		// A key part was a string, and so was a date or a uuid.
 		isString := operandType.IsQuoted || operandType.Scalar != 0

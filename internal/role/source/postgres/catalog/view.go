@@ -87,7 +87,10 @@ func (c *Catalog) checkViews(cfg *config.Config, relations []*relation) {
 // ListMigrationFindings returns a warning for each of config.Config.ListMigrations.
 func (v *ViewCheck) ListMigrationFindings() (findings []Finding) {
 	for _, m := range v.Config.ListMigrations() {
-		findings = append(findings, Finding{Problem: m.Summary, YAML: m.YAML, IsWarning: true, Table: m.View, ConcernsView: true})
+		findings = append(
+			findings,
+			Finding{Problem: m.Summary, YAML: m.YAML, IsWarning: true, Table: m.View, ConcernsView: true},
+		)
 	}
 	return findings
 }
@@ -116,7 +119,11 @@ func describeTable(mapping *config.PostgresTable, r *relation) (table viewlang.T
 }
 
 func describeColumn(a *attribute) viewlang.Column {
-	column := viewlang.Column{Name: a.Name, Type: describeType(a.Types), IsNondeterministic: a.Collation.IsNondeterministic}
+	column := viewlang.Column{
+		Name:               a.Name,
+		Type:               describeType(a.Types),
+		IsNondeterministic: a.Collation.IsNondeterministic,
+	}
 	if !a.Collation.ordersByBytes() {
 		column.Collation = a.Collation.Name
 		if !a.Collation.HasRules {
