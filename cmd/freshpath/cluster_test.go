@@ -36,7 +36,8 @@ func TestConfigApplyNamesHazardsAndUnconfirmedNodes(t *testing.T) {
 	require.Contains(t, cluster.requireSuccess("config show --yaml"), "budget: 7s")
 
 	cluster.requireSuccess("fault kill cache")
-	cluster.requireFailure("config apply --timeout 5s "+writeConfig(t, "8s"), "cache-r1-0: down")
+	cluster.requireFailure("config apply --timeout 5s "+writeConfig(t, "8s"),
+		"can serve under the old settings, unless they reach the cluster:\n  cache-r1-0: down")
 	cluster.requireSuccess("fault restart cache")
 	poller.WaitUntil(t, "the cache had the new configuration", func() bool { return cluster.fetchStatus("cache-r1-0").Config == 3 })
 }
