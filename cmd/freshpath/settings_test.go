@@ -79,6 +79,55 @@ func TestCutOffNodesRefuseARevokedToken(t *testing.T) {
 	require.Contains(t, listProfiles().body, "may have been revoked")
 }
 
+// The cache is paused during each command, so no notice reaches it, and only the end of its budget stops the token.
+func TestRevocationIsPendingUntilACutOffCacheIsFenced(t *testing.T) {
+	t.Parallel()
+	c := newSecuredCluster(t, startCluster(t, localcluster.Options{
+		Shape: smallShape, IsSecure: true, ConfigFile: writeConfig(t, "20s"),
+	}))
+	source := c.GetManifest().SelectNodes(topology.RoleSource, "")[0]
+	leaked := c.loadAccess(t, c.addCredential(t, "leaked --admin"))
+	callCache := func(line string) httpReply { return sendRequest(t, leaked, c.cache.HTTPAddress, line, "") }
+	revokeCredential := func(timeout string) (output string, err error) {
+		c.requireSuccess("fault pause cache")
+		defer c.requireSuccess("fault resume cache")
+		_, output, err = c.runWithToken(t, c.adminToken, source.HTTPAddress, "credential revoke leaked --timeout "+timeout)
+		return output, err
+	}
+	const readLine = "GET /v1/keys/price:a"
+	poller.WaitUntil(t, "the cache answered", func() bool { return callCache(readLine).statusCode == http.StatusNotFound })
+	c.requireSuccess("fault partition cache")
+
+	var pending []string
+	// On a busy machine the source can miss the timeout.
+	poller.WaitUntil(t, "the revocation was pending", func() bool {
+		output, err := revokeCredential("1s")
+		require.Error(t, err, output)
+		pending = regexp.MustCompile(`(?s)pending for up to (\d+s);.*` + c.cache.Name).FindStringSubmatch(output)
+		return pending != nil
+	})
+	pendingDuration, err := time.ParseDuration(pending[1])
+	require.NoError(t, err)
+	fencedAt, readAt := time.Now().Add(pendingDuration), time.Now()
+	result, err := c.dialSession(t, c.tokens[1]).Get(t.Context(), "price:a")
+	require.NoError(t, err, "a notice has reached the cache, so the fence is not tested")
+	require.Less(t, readAt.Add(result.TTL), fencedAt, "the old budget outlasts the reported time")
+
+	output, err := revokeCredential("1m")
+	require.NoError(t, err, output)
+	require.Regexp(t, "(?s)the old limits have passed.*"+c.cache.Name, output)
+	for _, line := range []string{readLine, "PUT /v1/keys/price:a"} {
+		reply := callCache(line)
+		require.Equal(t, http.StatusServiceUnavailable, reply.statusCode, "%s: %s", line, reply.body)
+	}
+	c.requireSuccess("fault heal")
+	poller.WaitUntil(t, "the cache refused the token", func() bool {
+		reply := callCache(readLine)
+		require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusUnauthorized}, reply.statusCode, reply.body)
+		return reply.statusCode == http.StatusUnauthorized
+	})
+}
+
 func TestRevocationSuspendsANodeThatLacksTheCallersToken(t *testing.T) {
 	t.Parallel()
 	c := startSecuredCluster(t, smallShape)
