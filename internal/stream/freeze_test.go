@@ -97,6 +97,10 @@ func TestFrozenUpstreamsGiveNoVerifiedAge(t *testing.T) {
 		"new node":                        {},
 		"restart":                         {savedAge: outage + time.Second, expectedAge: outage + time.Second},
 		"view with a healthy base stream": {dataset: view, savedAge: 2 * time.Second},
+		"view an hour behind":             {dataset: view, savedAge: 2 * time.Second, wallClockOffset: -time.Hour},
+		"new node 300 ms ahead": {
+			wallClockOffset: 300 * time.Millisecond, omittedDuration: -300 * time.Millisecond,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -126,14 +130,39 @@ func TestFrozenUpstreamsGiveNoVerifiedAge(t *testing.T) {
 				progress := leaf.tracker.Load()
 				require.Equal(t, test.expectedAge != 0, progress.Newest.Moment.IsVerified())
 				unverifiedAge := outage - test.omittedDuration
-				require.InDelta(t, cmp.Or(test.expectedAge, unverifiedAge), leaf.computeAge(), ageTolerance)
-				require.InDelta(t, unverifiedAge, leaf.computeUnverifiedAge(), ageTolerance)
+				requireAge(t, cmp.Or(test.expectedAge, unverifiedAge), leaf.computeAge())
+				requireAge(t, unverifiedAge, leaf.computeUnverifiedAge())
 			})
 		})
 	}
 }
 
-const ageTolerance = float64(200 * time.Millisecond)
+// The relay's source member is an hour behind the one that the leaf followed before its restart. The relay has the
+// last change, but no watermark that covers it.
+func TestSkewOfSourceMembersKeepsTheSavedAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		first, leaf := c.startRelay("first", c.source), c.newRelay("leaf", 0)
+		c.source.stop()
+		time.Sleep(10 * time.Millisecond)
+		now, position := leaf.env.Clock.Now(), first.tracker.Load().Position
+		first.Append(change.Segment{From: position, Through: position + 1})
+		first.tracker.Advance(position+1, freshness.Watermark{})
+		leaf.env.SavedWatermarks.Store(stream.BaseDataset, freshness.Watermark{
+			Index: position + 1, Moment: freshness.NewMoment(now), WallTime: time.Now().Add(time.Hour).UnixNano(),
+		})
+		time.Sleep(5 * time.Second)
+		testenv.Serve(t, leaf.env, c.newFollower(leaf, stream.ResetToPosition, first).Run)
+		time.Sleep(time.Second)
+		requireAge(t, 6*time.Second, leaf.computeAge())
+	})
+}
+
+// requireAge lets actual exceed expected by 200 ms, and never fall below it.
+func requireAge(t *testing.T, expected, actual time.Duration) {
+	t.Helper()
+	require.InDelta(t, expected+100*time.Millisecond, actual, float64(100*time.Millisecond))
+}
 
 func (r *relay) computeUnverifiedAge() time.Duration {
 	return r.tracker.Load().Unverified.Moment.ComputeAge(r.env.Clock.Now())
@@ -152,8 +181,8 @@ func TestRelayPassesOnThatAnAgeIsUnverified(t *testing.T) {
 		frozen.tracker.IssueWatermark(position, freshness.NewMoment(frozen.env.Clock.Now()))
 		testenv.Serve(t, frozen.env)
 		time.Sleep(3 * time.Second)
-		require.InDelta(t, 13*time.Second, leaf.computeAge(), ageTolerance)
-		require.InDelta(t, 3*time.Second, leaf.computeUnverifiedAge(), ageTolerance)
+		requireAge(t, 13*time.Second, leaf.computeAge())
+		requireAge(t, 3*time.Second, leaf.computeUnverifiedAge())
 	})
 }
 

@@ -27,7 +27,7 @@ func TestFollowerUsesNoWatermarkOfSettingsThatItLacks(t *testing.T) {
 		time.Sleep(time.Second)
 		c.configVersion.Store(2)
 		time.Sleep(5 * time.Second)
-		require.InDelta(t, 5*time.Second, leaf.computeAge(), ageTolerance)
+		require.InDelta(t, 5*time.Second, leaf.computeAge(), float64(200*time.Millisecond))
 		require.GreaterOrEqual(t, leaf.tracker.Load().Position+3, c.source.tracker.Load().Position)
 		configVersion.Store(2)
 		time.Sleep(100 * time.Millisecond)

@@ -50,6 +50,8 @@ func makeRandomConfig(random *rand.Rand, isTight bool) string {
 	if *pinningFlag {
 		memorySizes = []string{"16MiB", "32MiB"}
 	}
+	// Without this draw, every seed would select other faults than those that it has been run with.
+	random.IntN(3)
 	return formatConfig(isTight, pick(random, "64MiB", "64MiB", "200KiB", "0"), pick(random, memorySizes...))
 }
 

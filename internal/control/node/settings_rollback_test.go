@@ -70,7 +70,7 @@ func TestCacheNeverReturnsToSettingsBeforeThoseItConfirmed(t *testing.T) {
 				c.startNodesWithFaults("source")
 				c.waitForVersions(versions, "cache")
 				// The cache was ready with an unverified age, which gives no fresh answer.
-				require.Eventually(t, func() bool { return c.fetchStatus("cache").IsCurrent() }, 20*time.Second,
+				require.Eventually(t, func() bool { return c.fetchStatus("cache").IsCurrent() }, time.Second,
 					20*time.Millisecond)
 				c.requireBudget(session, 30*time.Minute)
 			})

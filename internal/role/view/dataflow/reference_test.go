@@ -23,6 +23,8 @@ import (
 
 var referenceSeedCount = flag.Uint64("reference-seeds", 200, "number of generated configurations in TestViewsMatchReferenceEvaluator")
 
+const referenceViewCount = 5
+
 const referenceConfig = `
 paths: {all: {tables: [t, u, computed, grouped, ranked, moved, above], budget: 2s, policy: refuse}}
 views:
@@ -222,7 +224,7 @@ func generateAwkwardRow(random *rand.Rand) string {
 	return "{ " + strings.Join(members, ",\n") + " }"
 }
 
-// generateViews returns no configuration if a literal has a type that its operator never takes, as in any([1], #).
+// generateViews returns refused views if a literal has a type that its operator never takes, as in any([1], #).
 func generateViews(t *testing.T, random *rand.Rand) (*referenceViews, *config.Config) {
 	g := expressionGenerator{Rand: random}
 	views := &referenceViews{filter: g.generateExpression('b', 2), number: g.generateExpression('n', 3)}
@@ -237,10 +239,6 @@ func generateViews(t *testing.T, random *rand.Rand) (*referenceViews, *config.Co
 	typing := config.Typing{UntypedViews: []string{config.AllViews}}
 	configuration, err := config.ParseTyped("views.yaml", []byte(content), typing)
 	require.NoError(t, err)
-	isRefused := func(table *config.Table) bool { return table.View != nil && table.View.Refusal != "" }
-	if slices.ContainsFunc(configuration.Tables, isRefused) {
-		return views, nil
-	}
 	return views, configuration
 }
 
@@ -269,19 +267,20 @@ func describeRow(value string) string {
 func TestViewsMatchReferenceEvaluator(t *testing.T) {
 	var valueCount, failureCount int
 	var refusedCount uint64
-	for seed := range *referenceSeedCount {
+	// A seed with refused views compares the others, and adds a further seed.
+	for seed := uint64(0); seed-refusedCount < *referenceSeedCount; seed++ {
+		require.Less(t, refusedCount, 10+*referenceSeedCount/3, "too many generated views have type errors")
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random, state, keys := rand.New(rand.NewPCG(seed, 5)), viewtest.State{}, map[string]bool{}
 			views, configuration := generateViews(t, random)
-			for ; configuration == nil; refusedCount++ {
-				require.Less(t, refusedCount, 10+*referenceSeedCount/3, "too many generated views have type errors")
-				views, configuration = generateViews(t, random)
-			}
 			harnesses := map[string]*harness{}
 			for _, table := range configuration.Tables {
-				if table.View != nil {
+				if table.View != nil && table.View.Refusal == "" {
 					harnesses[table.Name] = newHarness(table.View, keyspace.AllSlots)
 				}
+			}
+			if len(harnesses) < referenceViewCount {
+				refusedCount++
 			}
 			for index := freshness.CommitIndex(2); index < 40; index++ {
 				key := selectElement(random, []string{"t:", "u:"}) + selectElement(random, referenceStores) + ":" + selectElement(random, referenceIDs)
@@ -313,13 +312,16 @@ func TestViewsMatchReferenceEvaluator(t *testing.T) {
 					keys[key] = true
 				}
 				for key := range keys {
+					h, isAccepted := harnesses[string(keyspace.GetTable([]byte(key)))]
+					if !isAccepted {
+						continue
+					}
 					expected := "absent"
 					if value, isPresent := rows[key]; value == (failure{}) || slices.ContainsFunc(failedPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
 						expected, failureCount = describeValue(failure{}), failureCount+1
 					} else if isPresent {
 						expected, valueCount = describeValue(roundOutput(value)), valueCount+1
 					}
-					h := harnesses[string(keyspace.GetTable([]byte(key)))]
 					require.Equal(t, expected, describeRow(h.readRow(key)), "key=%q row=%q state=%v", key, h.readRow(key), state)
 					if h.View.CanEscalate {
 						require.Equal(t, expected, describeRow(computeOnCache(h.View, state, key)), "on a cache, key=%q state=%v", key, state)
