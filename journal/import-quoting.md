@@ -14,13 +14,14 @@ A file is literal if it violates RFC 4180 and no row needs quoting to have the h
 
 - quotes join lines that each have the header's fields, and no other cell shows that the writer quotes line breaks;
 - it violates RFC 4180, and either needs quoting and joins lines, or needs none and has a key or value between quotes;
+- quotes join lines, and its only other stray quotes are inside fields. Reading those as literal refused only 219 of the feeds below, but split a real cell of two lines beside an inch mark;
 - its last key or value has only an opening quote, as after a truncation.
 
 **Measured** with the two random tests in `internal/control/rowfile`, on 5,000 files each. They have one to eight rows, and a fifth to a quarter of all words is a quote.
 
 | files | exact | refused as ambiguous | wrong |
 | --- | --- | --- | --- |
-| feeds without quoting | 4,781 | 219 | 0 |
+| feeds without quoting | 4,528 | 472 | 0 |
 | written by `encoding/csv` | 4,979 | 21 | 0 |
 
 **Cost.** Those 21 imported before, and now need `--quotes enclose`. The record reader is our own, which also removed the code that undid the library's change of line endings.

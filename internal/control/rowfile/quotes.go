@@ -49,8 +49,8 @@ func DetectQuotes(input io.Reader, options Options) (QuoteRule, error) {
 type quoteEvidence struct {
 	mapping *mapping
 	header  csvHeader
-	// hasStrayQuote says that the file violates RFC 4180.
-	hasStrayQuote bool
+	// hasStrayQuote says that the file violates RFC 4180, and hasInvalidRecord that QuotesEnclose cannot read it.
+	hasStrayQuote, hasInvalidRecord bool
 	// needsQuoting says that a record has the header's fields only with QuotesEnclose, and hasMultilineField that such a
 	// record has several lines.
 	needsQuoting, hasMultilineField bool
@@ -86,9 +86,8 @@ func (e *quoteEvidence) addRecord(record *csvRecord) {
 	// A few damaged lines between two stray quotes do not make the other lines a field.
 	hasRowsAsLines := rowCount == lineCount || 2*rowCount > lineCount && !hasDoubledQuote
 	isMultiline, isRow := len(record.lines) > 1, record.quoteError == nil && e.header.fitsFields(record.fields)
-	if record.hasBareQuote || record.quoteError != nil || isMultiline && hasRowsAsLines && !isRow {
-		e.hasStrayQuote = true
-	}
+	e.hasInvalidRecord = e.hasInvalidRecord || record.quoteError != nil || isMultiline && hasRowsAsLines && !isRow
+	e.hasStrayQuote = e.hasStrayQuote || e.hasInvalidRecord || record.hasBareQuote
 	if isRow && !hasRowsAsLines {
 		e.needsQuoting, e.hasMultilineField = true, e.hasMultilineField || isMultiline
 	}
@@ -119,6 +118,9 @@ func (e *quoteEvidence) selectRule() (QuoteRule, error) {
 	switch {
 	case e.hasStrayQuote && !e.needsQuoting && !isDeclared:
 		rule, ambiguity = QuotesLiteral, cmp.Or(e.enclosedField, e.truncatedField)
+		if !e.hasInvalidRecord {
+			ambiguity = cmp.Or(e.joinedLines, ambiguity)
+		}
 	case !e.hasStrayQuote && (e.hasMultilineField || isDeclared):
 		ambiguity = nil
 	}

@@ -24,7 +24,7 @@ func formatFeed(separator, valueColumn string, titles ...string) (content string
 func TestFeedWithoutQuotingKeepsItsQuotes(t *testing.T) {
 	for _, titles := range [][]string{
 		{`Pizza 12"`, "Milk"}, {`12" x 8" tray`}, {`"Best" pizza`, "Milk"}, {`"Harvest blend`, "Milk"}, {`{"a":1}`},
-		{`"Harvest blend`, "Rye", `12" pizza`}, {`"Harvest blend`, "Rye", `Pizza 12"`, `Pizza 14"`},
+		{`"Harvest blend`, "Rye", `12" pizza`},
 	} {
 		for _, separator := range separators {
 			for _, valueColumn := range []string{"title", "cents"} {
@@ -52,6 +52,7 @@ func TestAmbiguousQuotesAreNamedByLine(t *testing.T) {
 		{[]string{`"Harvest blend`, "Rye", `Pizza 12"`, "Milk"}, joined},
 		{[]string{`"Harvest blend`, "Rye\tdamaged", `Pizza 12"`}, joined},
 		{[]string{`"Harvest blend`, "Rye", `Pizza 12"`, "\"Tea\tgreen\""}, joined},
+		{[]string{`"Harvest blend`, "Rye", `Pizza 12"`, `Pizza 14"`}, joined},
 		{[]string{`Pizza 12"`, `"Organic"`}, "line 3: the quotes of `\"Organic\"` can enclose it"},
 		{[]string{"Milk", `"Harvest bl`}, "line 3: the quote of `\"Harvest bl` is text, or the file is truncated"},
 	} {
@@ -85,12 +86,15 @@ func TestRandomFeedsLoseNoRow(t *testing.T) {
 		if rows, err := describeRows(content, Options{ValueColumn: "cents"}); err != nil {
 			require.ErrorContains(t, err, "--quotes literal")
 			ambiguousCount++
+			rows, err = describeRows(content, Options{ValueColumn: "cents", Quotes: QuotesEnclose})
+			require.NoError(t, err, content)
+			require.NotContains(t, fmt.Sprint(rows), "line ", "a refused file must have a second valid reading")
+			require.Less(t, len(rows), len(expected), content)
 		} else {
 			require.Equal(t, expected, rows, content)
 		}
 	}
 	t.Logf("ambiguous_count=%d", ambiguousCount)
-	require.Less(t, ambiguousCount, fileCount/20)
 }
 
 func TestRandomSpreadsheetExportsAreExact(t *testing.T) {
