@@ -20,7 +20,8 @@ and a copy from before a growth. Only the operator knows which it is. The analys
 - **The first entry can carry system rows,** so a restore's fence exists with the cluster. Evidence that ends at that entry no longer blocks `init`.
 - **Standalone is irrevocable,** because a disk from before its end would still start alone. The other direction is safe, so `resume --standalone` gives existing sole members their unattended reboots back.
 - **`cluster up` confirms only its own directory.** It makes no call if a source member has joined, and fails if only the source was emptied. A small source that is to grow needs `--manual-init`.
-  A flag such as `--growable` that still made the calls would have kept the bug for exactly the sources that grow. A directory of cd0fa5f stays growable, and an old copy of it is confirmed by `cluster up`.
+  A flag such as `--growable` that still made the calls would have kept the bug for exactly the sources that grow. The directory stores the flag: at first it did not, and a later start without it resumed a copy from before a growth.
+  A directory of cd0fa5f stays growable, and an old copy of it that has never run with the flag is confirmed by `cluster up`.
 - **No timeout was deleted.** I expected to drop the 4 s wait for dialers. It is still the only check before a standalone member serves an old copy or an operator errs, and it bounds
   the downtime within which a sole voter cannot have recovered elsewhere. Without that bound every restart of the process would need `resume`.
 - **The stop of a second cluster stays,** for a mistaken `init`. A restored cluster that abandoned members stop is therefore still a known refusal; its status now names `declare-lost` first.

@@ -39,7 +39,7 @@ func (f *accessFlags) loadAccess(clusterDirectory string) (_ security.Access, er
 	}
 	if identityDirectory == "" && clusterDirectory != "" {
 		// The command itself reports a directory without a cluster.
-		manifest, _ := localcluster.ReadManifest(clusterDirectory)
+		manifest, _ := localcluster.ReadWaitingManifest(clusterDirectory)
 		identityDirectory = manifest.IdentityDirectory
 	}
 	switch {

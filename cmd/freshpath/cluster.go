@@ -51,7 +51,10 @@ func (c *clusterUpCommand) Run(ctx context.Context, access *accessFlags) error {
 			return err
 		}
 		defer func() { _ = run.input.Close() }()
-		restore = &localcluster.Restore{SystemRows: run.state.ListSystemRows(), Finish: run.finishOnce}
+		restore = &localcluster.Restore{
+			BackupID:   fmt.Sprintf("%s@%d", run.header.ClusterID, run.header.AsOf),
+			SystemRows: run.state.ListSystemRows(), Finish: run.finishOnce,
+		}
 	}
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Restore:   restore,

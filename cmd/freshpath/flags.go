@@ -27,7 +27,7 @@ func (f clusterFlags) findClusterID(context.Context) (string, error) {
 }
 
 func readClusterID(directory string) (clusterID string, err error) {
-	manifest, err := localcluster.ReadManifest(directory)
+	manifest, err := localcluster.ReadWaitingManifest(directory)
 	if err != nil {
 		return "", err
 	}

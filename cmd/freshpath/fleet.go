@@ -35,7 +35,7 @@ func trimSchemes(addresses []string) (trimmed []string) {
 
 // listManifestNodes returns the name, role, region and HTTP address of each node that --dir lists.
 func (f fleetFlags) listManifestNodes() (nodes []topology.Node, err error) {
-	manifest, err := localcluster.ReadManifest(f.Dir)
+	manifest, err := localcluster.ReadWaitingManifest(f.Dir)
 	for _, member := range manifest.Nodes {
 		nodes = append(nodes, topology.Node{Name: member.Name, Role: member.Role, Region: member.Region, HTTPAddress: member.HTTPAddress})
 	}

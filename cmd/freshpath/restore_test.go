@@ -63,6 +63,11 @@ func TestNoKeyOfABackupIsEverAbsent(t *testing.T) {
 		c, _ := startDataCluster(t, 1, configFile)
 		c.requireFailure("restore "+fileName, "the source is already initialized")
 		c.requireSuccess("set price:a 1")
+		c.Stop()
+		otherConfig := writeFile(t, "paths: {shelves: {tables: [shelf], budget: 7777ms, policy: refuse}}")
+		c.requireFailure(fmt.Sprintf("cluster up --base-port=0 --sources=1 --regions=1 --restore %s --config %s",
+			fileName, otherConfig), "is already initialized")
+		c.restartSupervisor(c.options.Shape).requireSuccess("get price:a")
 	})
 	t.Run("restore", func(t *testing.T) {
 		c := startUninitializedCluster(t, localcluster.Options{ConfigFile: configFile})

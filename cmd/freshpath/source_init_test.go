@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,9 +65,10 @@ func TestOperatorInitializesAndResumesSecuredSource(t *testing.T) {
 	require.Contains(t, output, "--identity-dir")
 	output, _ = runProcess(t, "status", "--address", placement.Nodes[0].HTTPAddress, identityFlag)
 	require.Contains(t, output, soleMemberName+" waits for `freshpath source init`")
-	callSource("init", identityFlag, 0, "the source is initialized")
+	require.NoFileExists(t, filepath.Join(c.directory, localcluster.ManifestFileName))
+	require.Contains(t, c.requireSuccess("source init"), "the source is initialized")
 	c.waitForSuccess("set price:a 4711")
-	require.Contains(t, c.requireSuccess("source init"), "already initialized")
+	callSource("init", identityFlag, 0, "already initialized")
 	c.requireFailure("source init --standalone", "is_standalone=false")
 
 	c.rebootSoleMember()
@@ -91,11 +95,37 @@ func TestClusterUpCreatesStandaloneSource(t *testing.T) {
 	require.ErrorContains(t, err, "every source member is empty, but node")
 }
 
-func TestClusterUpResumesItsOwnMembers(t *testing.T) {
+// cancelingWriter calls cancel at each write.
+type cancelingWriter struct {
+	text   strings.Builder
+	cancel context.CancelFunc
+}
+
+func (w *cancelingWriter) Write(data []byte) (int, error) {
+	defer w.cancel()
+	return w.text.Write(data)
+}
+
+func TestClusterUpResumesOnlyWithoutEarlierManualInit(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Options{Shape: smallShape, IsManualInit: true})
 	c.requireSuccess("set price:a 4711")
 	c.Stop()
 	c.removeEvidence()
+	c.options.IsManualInit = false
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options, log := c.options, &cancelingWriter{cancel: cancel}
+	options.Logger = slog.New(slog.NewTextHandler(log, nil))
+	resumed, err := localcluster.Start(ctx, options)
+	if err == nil {
+		resumed.Stop()
+	}
+	require.ErrorIs(t, err, context.Canceled)
+	require.Contains(t, log.text.String(), "freshpath source resume")
+
+	// The directory of an earlier release lacks this file.
+	require.NoError(t, os.Remove(filepath.Join(c.directory, "supervisor", "origin.json")))
 	require.Contains(t, c.restartSupervisor(smallShape).requireSuccess("get price:a"), "4711")
 }

@@ -51,7 +51,7 @@ type Options struct {
 	AllowsFaults bool
 	// Restore, if set, fills a whole cluster from a backup before it counts as ready.
 	Restore *Restore
-	// IsManualInit leaves `source init` and `source resume` to the operator, as Host does.
+	// IsManualInit leaves `source init` and `source resume` to the operator, as Host does. Later starts keep it.
 	IsManualInit bool
 	// IdentityDirectory secures the nodes. IsSecure makes one in Directory, which later starts use too.
 	IdentityDirectory string
@@ -73,6 +73,8 @@ type Options struct {
 
 // Restore is that of one backup.
 type Restore struct {
+	// BackupID differs between any two backups.
+	BackupID string
 	// SystemRows initialize a new source.
 	SystemRows []commit.Write
 	// Finish gets the HTTP address of a node once all have started. ReadyTimeout does not bound it.
@@ -92,8 +94,8 @@ type Cluster struct {
 	faultAddress string
 	// readyTopology is the source's when the cluster became ready. It also lists the joined nodes.
 	readyTopology *topology.Map
-	// operatorNotice logs the command for which the source waits.
-	operatorNotice sync.Once
+	// hasNotifiedOperator says that the command for which the source waits is logged.
+	hasNotifiedOperator bool
 
 	// mutex orders faults, restarts and Stop.
 	mutex     sync.Mutex

@@ -37,6 +37,9 @@ const (
 	configFileName       = "config.yaml"
 	tokenFileName        = "fault-token"
 	lockFileName         = "lock"
+	originFileName       = "origin.json"
+	// waitingManifestFileName holds the Manifest of a cluster whose start has waited for the operator.
+	waitingManifestFileName = "waiting.json"
 )
 
 // forcedVersionStep skips the version of one change, which can be committed and on no member's disk yet.
@@ -47,6 +50,7 @@ type clusterDirectory struct {
 	path   string
 	lock   io.Closer
 	config *config.Config
+	origin origin
 	// isReused says that a cluster has run here before.
 	isReused bool
 }
@@ -116,6 +120,10 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map) err
 	case err != nil:
 		return err
 	}
+	var storedOrigin origin
+	if storedOrigin, d.origin, err = d.loadOrigin(options, previous); err != nil {
+		return err
+	}
 	if d.isReused = previous != nil; d.isReused && options.ConfigFile == "" {
 		if d.config, err = config.LoadStored(d.getPrivatePath(configFileName)); err != nil {
 			return err
@@ -126,6 +134,11 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map) err
 			return err
 		}
 		if next, err = d.succeedTopology(previous, placement); err != nil {
+			return err
+		}
+	}
+	if d.origin != storedOrigin {
+		if err := atomicfile.WriteJSON(vfs.Default, d.getPrivatePath(originFileName), d.origin); err != nil {
 			return err
 		}
 	}
@@ -342,7 +355,10 @@ func checkSourceNames(previous, next *topology.Map) error {
 	return nil
 }
 
-func (d *clusterDirectory) removeManifest() { _ = os.Remove(filepath.Join(d.path, ManifestFileName)) }
+func (d *clusterDirectory) removeManifest() {
+	_ = os.Remove(d.getPrivatePath(waitingManifestFileName))
+	_ = os.Remove(filepath.Join(d.path, ManifestFileName))
+}
 
 func (d *clusterDirectory) close() {
 	d.removeManifest()

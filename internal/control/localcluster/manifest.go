@@ -51,8 +51,23 @@ type ManifestNode struct {
 
 // ReadManifest returns the Manifest of the cluster that runs in directory.
 func ReadManifest(directory string) (Manifest, error) {
+	return readManifestFile(directory, filepath.Join(directory, ManifestFileName))
+}
+
+// ReadWaitingManifest is ReadManifest, but also finds a cluster that is not ready because it waits for the operator.
+func ReadWaitingManifest(directory string) (Manifest, error) {
+	manifest, err := ReadManifest(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		fileName := filepath.Join(directory, privateDirectoryName, waitingManifestFileName)
+		if waiting, err := readManifestFile(directory, fileName); err == nil {
+			return waiting, nil
+		}
+	}
+	return manifest, err
+}
+
+func readManifestFile(directory, fileName string) (Manifest, error) {
 	var manifest Manifest
-	fileName := filepath.Join(directory, ManifestFileName)
 	content, err := os.ReadFile(fileName)
 	wrapAbsence := func(cause error) error {
 		return fmt.Errorf("no cluster is ready in %s (`freshpath cluster up --dir %s` starts one): %w", directory, directory, cause)

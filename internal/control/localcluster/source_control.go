@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/members"
+	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
@@ -25,12 +28,9 @@ func (c *Cluster) confirmSource(ctx context.Context, member topology.Node, state
 		planned, _ := c.placement.FindNode(listed.Name)
 		return planned.NodeAddress != listed.NodeAddress
 	})
-	if hasJoinedMember || c.options.IsManualInit {
-		c.operatorNotice.Do(func() {
-			c.options.Logger.Warn("the source waits for the operator",
-				"command", state.GetCommand()+" --address "+member.HTTPAddress)
-		})
-		return nil
+	isRestore := state == recovery.AwaitsInit && c.options.Restore != nil
+	if hasJoinedMember || c.directory.origin.IsManualInit && !isRestore {
+		return c.notifyOperator(state.GetCommand() + " --address " + member.HTTPAddress)
 	}
 	if state == recovery.AwaitsResume {
 		return node.ResumeMember(ctx, member.HTTPAddress)
@@ -44,8 +44,23 @@ func (c *Cluster) confirmSource(ctx context.Context, member topology.Node, state
 	return node.InitializeMember(ctx, member.HTTPAddress, c.buildInitRequest())
 }
 
+// notifyOperator logs command once, and lets ReadWaitingManifest find the cluster.
+func (c *Cluster) notifyOperator(command string) error {
+	if c.hasNotifiedOperator {
+		return nil
+	}
+	c.hasNotifiedOperator = true
+	if c.options.IdentityDirectory != "" {
+		command += " --identity-dir " + c.options.IdentityDirectory
+	}
+	err := atomicfile.WriteJSON(vfs.Default, c.directory.getPrivatePath(waitingManifestFileName), c.buildManifest())
+	c.options.Logger.Warn("the source waits for the operator", "command", command)
+	return err
+}
+
 func (c *Cluster) buildInitRequest() node.InitRequest {
-	request := node.InitRequest{IsStandalone: len(members.List(c.placement)) <= recovery.MaxMinorityVoterCount}
+	isSmall := len(members.List(c.placement)) <= recovery.MaxMinorityVoterCount
+	request := node.InitRequest{IsStandalone: isSmall && !c.directory.origin.IsManualInit}
 	if c.options.Restore != nil {
 		request.SystemRows = c.options.Restore.SystemRows
 	}
