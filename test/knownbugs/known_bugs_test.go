@@ -94,7 +94,7 @@ func (w worker) runScript(t *testing.T, executable, script string) (showsBug boo
 	command.Dir, command.WaitDelay = "../..", 30*time.Second
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	command.Env = append(os.Environ(), "FRESHPATH_BINARY="+executable, fmt.Sprint("BASE_PORT=", w.basePort),
-		"PYTHONPATH="+filepath.Dir(filepath.Dir(script)), "PYTHONDONTWRITEBYTECODE=1", "no_proxy=127.0.0.1,localhost")
+		"PYTHONPATH=test/knownbugs/testdata", "PYTHONDONTWRITEBYTECODE=1", "no_proxy=127.0.0.1,localhost")
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output[max(0, len(output)-2000):])
 	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited && exit.ExitCode() == 1 && !tracebackPattern.Match(output) {

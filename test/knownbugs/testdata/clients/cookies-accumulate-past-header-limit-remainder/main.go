@@ -71,8 +71,8 @@ func main() {
 	statuses := []int{fetchStatus("/"), fetchStatus("/"), fetchStatus("/")}
 	summary := fmt.Sprintf("cookie_count=%d cookie_bytes=%d; the next requests got %v", len(cookies), byteCount, statuses)
 	if statuses[2] != http.StatusOK {
-		fmt.Println("RESULT 1 BUG:", summary)
+		fmt.Println("RESULT 1", summary)
 	} else {
-		fmt.Println("RESULT 0 OK:", summary)
+		fmt.Println("RESULT 0", summary)
 	}
 }

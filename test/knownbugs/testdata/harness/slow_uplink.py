@@ -5,27 +5,27 @@ import heapq
 import multiprocessing
 import os
 import select
-import socket
 import struct
 import subprocess
 import sys
 import time
 
-from harness import Connection, encode_command
+from harness.addresses import split_address
+from harness.resp import Connection, encode_command
+from harness.runner import exit_unsupported
 
 LINK_HOST, BYTES_PER_SECOND, DELAY_SECONDS = "127.0.0.2", 125_000, 0.01
 MAX_QUEUE_SECONDS = float(os.environ.get("MAX_QUEUE_SECONDS", "1"))
 TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
-CLUSTER_FLAGS = "--regions 1 --sources 1 --shards 1 --replicas 1 --caches 2 --views 0"
+CLUSTER_FLAGS = "--faults --regions 1 --sources 1 --shards 1 --replicas 1 --caches 2 --views 0"
 SHARED_KEY = "price:shared"
-UNSUPPORTED_EXIT_CODE = 77
 
 
 def enter_private_network():
+    """Executes the script again in a new namespace, so it must precede run_scenario."""
     if "HAS_PRIVATE_NETWORK" not in os.environ:
         if subprocess.run(["unshare", "--net", "sh", "-ec", "ip tuntap add uplink mode tun; sysctl -q net.ipv4.conf.uplink.route_localnet=1"]).returncode:
-            print("this script needs a network namespace, iproute2 and /dev/net/tun")
-            sys.exit(UNSUPPORTED_EXIT_CODE)
+            exit_unsupported("this script needs a network namespace, iproute2 and /dev/net/tun")
         os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, "HAS_PRIVATE_NETWORK": "1"})
     subprocess.run(["sh", "-ec", "ip link set lo up; ip route del table local local 127.0.0.0/8"], check=True)
 
@@ -50,7 +50,7 @@ def reflect_packets(device, server_port):
 
 def start_link(address):
     """Return a loopback address that reaches address through reflect_packets."""
-    device, port = os.open("/dev/net/tun", os.O_RDWR), int(address.rsplit(":", 1)[1])
+    device, port = os.open("/dev/net/tun", os.O_RDWR), split_address(address)[1]
     fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", b"uplink", IFF_TUN_NO_PI))
     commands = f"""
         ip link set uplink up mtu 1500 txqueuelen 10000
@@ -64,9 +64,8 @@ def start_link(address):
 
 def run_pipeline(executor, address, command_count):
     """Return the replies, followed by the error that ended the connection, if any."""
-    client, replies = Connection(address, 30), []
-    client.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    client.call("PING")
+    client, replies = Connection(address, 30, tcp_nodelay=True), []
+    client.call_command("PING")
     executor.submit(client.socket.sendall, command_count * encode_command("SET", SHARED_KEY, "x" * 2000))
     try:
         while len(replies) < command_count:
@@ -80,7 +79,7 @@ def measure_write_latencies(connection, key, pipelines):
     latencies = []
     while not all(pipeline.done() for pipeline in pipelines):
         started_at = time.monotonic()
-        connection.call("SET", key, "other")
+        connection.call_command("SET", key, "other")
         latencies.append(time.monotonic() - started_at)
         time.sleep(0.01)
     return sorted(latencies)
