@@ -5,12 +5,13 @@ import (
 	"fmt"
 
 	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 )
 
 // FinalizeVersion stores the newest cluster version of the nodes' binaries, and waits until every node has saved it.
 func (f *Fleet) FinalizeVersion(ctx context.Context) error {
 	previous := f.Document.GetClusterVersion()
-	document, err := f.submitChange(ctx, settings.Change{FinalizesVersion: true})
+	document, err := f.submitChange(ctx, settings.Change{FinalizesVersion: true, CommandVersion: version.Supported.Max})
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 
 var (
 	olderVersion, newerVersion = version.Supported.Max, version.Supported.Max + 1
-	finalization               = settings.Change{FinalizesVersion: true}
+	finalization               = settings.Change{FinalizesVersion: true, CommandVersion: newerVersion}
 )
 
 func (c *testCluster) newReleaseOptions(newest version.Cluster, name string) Options {
@@ -73,6 +73,9 @@ func TestFinalizationNeedsEveryNode(t *testing.T) {
 
 		c.startRelease(newerVersion, "cache")
 		c.waitForClusterVersion(olderVersion)
+		_, err = c.submitChange(settings.Change{FinalizesVersion: true, CommandVersion: olderVersion})
+		require.ErrorContains(t, err, "run it from their binary")
+		require.Equal(t, olderVersion, c.fetchStatus("source").ClusterVersion)
 		require.Equal(t, newerVersion, c.applyChange(finalization).Cluster)
 		c.waitForClusterVersion(newerVersion)
 		_, err = c.submitChange(newBudgetChange("1s"))

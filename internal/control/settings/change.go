@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/security"
 )
 
@@ -48,6 +49,8 @@ type Change struct {
 	IsForced bool `json:"is_forced,omitempty"`
 	// FinalizesVersion raises the cluster version to the newest that a node supports, if all do.
 	FinalizesVersion bool `json:"finalizes_version,omitempty"`
+	// CommandVersion is the newest cluster version of the binary that sets FinalizesVersion.
+	CommandVersion version.Cluster `json:"command_version,omitempty"`
 
 	// survey is set by the leader, for FinalizesVersion.
 	survey versionSurvey

@@ -116,6 +116,11 @@ func (a *Authority) raiseClusterVersion(ctx context.Context, change *Change, nex
 	switch {
 	case change.FinalizesVersion:
 		target, err = change.survey.selectFinalVersion(next)
+		if err == nil && target > change.CommandVersion {
+			// The command could not decode the reply, and would report a failure of a change that cannot be undone.
+			err = fmt.Errorf("the nodes support cluster version %d, and this command only %d; run it from their binary",
+				target, change.CommandVersion)
+		}
 	case a.store.GetDocument().IsProvisional() && supported.Max > version.Initial:
 		target = a.store.surveyVersions(ctx, firstSurveyTimeout).findCommonVersion(supported)
 	}
