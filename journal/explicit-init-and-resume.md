@@ -24,6 +24,7 @@ and a copy from before a growth. Only the operator knows which it is. The analys
   A directory of cd0fa5f stays growable, and an old copy of it that has never run with the flag is confirmed by `cluster up`.
 - **No timeout was deleted.** I expected to drop the 4 s wait for dialers. It is still the only check before a standalone member serves an old copy or an operator errs, and it bounds
   the downtime within which a sole voter cannot have recovered elsewhere. Without that bound every restart of the process would need `resume`.
+  A slow `cluster restart` exceeded it. The process now passes its start time to the next executable, so a voter that has run in this very process has no downtime, as after a pause.
 - **The stop of a second cluster stays,** for a mistaken `init`. A restored cluster that abandoned members stop is therefore still a known refusal; its status now names `declare-lost` first.
 
 ## The state machine

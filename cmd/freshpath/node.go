@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -142,11 +143,29 @@ func (c *nodeCommand) Run(ctx context.Context, access *accessFlags) (err error) 
 	options.CheckRestart = func(ctx context.Context, active version.Cluster) error {
 		return checkExecutable(ctx, executable, active)
 	}
+	options.ProcessStartedAt = readProcessStart()
+	startedAt := cmp.Or(options.ProcessStartedAt, time.Now())
 	if err := node.Run(ctx, options); !errors.Is(err, node.ErrRestartRequested) {
 		return err
 	}
 	options.Logger.Info("restarting", "executable", executable)
+	if err := os.Setenv(processStartVariable, fmt.Sprint(os.Getpid(), startedAt.UnixMilli())); err != nil {
+		return err
+	}
 	return fmt.Errorf("start %s again: %w", executable, syscall.Exec(executable, os.Args, os.Environ()))
+}
+
+// processStartVariable passes the process ID, and its start in milliseconds since 1970, to the next executable.
+const processStartVariable = "FRESHPATH_PROCESS_START"
+
+// readProcessStart returns node.Options.ProcessStartedAt.
+func readProcessStart() time.Time {
+	var pid int
+	var milliseconds int64
+	if _, err := fmt.Sscan(os.Getenv(processStartVariable), &pid, &milliseconds); err != nil || pid != os.Getpid() {
+		return time.Time{}
+	}
+	return time.UnixMilli(milliseconds)
 }
 
 // The signal that ends a node with its supervisor belongs to the main thread, and survives only an

@@ -28,6 +28,8 @@ import (
 type Environment struct {
 	Self  topology.Node
 	Clock clock.Clock
+	// ProcessStartedAt is zero unless the process has replaced its executable since it started at that wall time.
+	ProcessStartedAt time.Time
 	// Validity says which moments a freeze of Clock or a revocation has voided.
 	stream.Validity
 	SavedWatermarks stream.SavedWatermarks
@@ -110,13 +112,22 @@ func (e *Environment) GetSettings() *Settings {
 // HasExpiredSettings reports whether a change that the node lacks can count as having fenced it. It then has no
 // watermark from which it could answer, and must not take a write under its credentials either.
 func (e *Environment) HasExpiredSettings() bool {
+	e.Freezes.WaitForHeartbeats()
 	settings, now := e.GetSettings(), e.Clock.Now()
-	age := settings.Moment.ComputeAge(now) - freshness.SettingsGrace
+	age := e.computeMomentAge(settings.Moment, now) - freshness.SettingsGrace
 	if age <= 0 {
 		return false
 	}
-	age = min(age, e.SavedWatermarks.Load(stream.BaseDataset).Moment.ComputeAge(now))
+	age = min(age, e.computeMomentAge(e.SavedWatermarks.Load(stream.BaseDataset).Moment, now))
 	return age > settings.Config.ComputeMaxAnswerAge()
+}
+
+// computeMomentAge returns freshness.UnknownAge for a moment from before a freeze, whose duration has no upper bound.
+func (e *Environment) computeMomentAge(moment freshness.Moment, now clock.Time) time.Duration {
+	if moment.GetNominal() <= e.Freezes.GetDetectionMoment() {
+		return freshness.UnknownAge
+	}
+	return moment.ComputeAge(now)
 }
 
 // Role is a running source member, gateway, replica, view builder or cache.

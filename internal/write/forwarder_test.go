@@ -18,7 +18,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
 func TestTimeoutOutcomes(t *testing.T) {
@@ -263,6 +265,24 @@ func FuzzDecode(f *testing.F) {
 			secondHeader, secondReplies, err := decodeReplies(encoded)
 			require.Equal(t, []any{header, replies, nil}, []any{secondHeader, secondReplies, err})
 		}
+	})
+}
+
+func TestFrozenCacheCommitsOnlyAfterConfirmingItsSettings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		forwarders, _ := startForwarders(t, &fakeDatabase{}, 1, nil)
+		env := forwarders[0].env
+		commitRow := func() commit.Outcome { return (<-submitRequest(forwarders[0].NewSequence(), newRequest(1, 1))).Outcome }
+		receiveWatermark := func() {
+			time.Sleep(time.Millisecond)
+			env.SavedWatermarks.Store(stream.BaseDataset, freshness.Watermark{Moment: freshness.NewMoment(env.Clock.Now())})
+		}
+		env.Settings.Store(env.GetSettings())
+		receiveWatermark()
+		testenv.ReportFreeze(env)
+		require.Equal(t, commit.OutcomeUnavailable, commitRow())
+		receiveWatermark()
+		require.Equal(t, commit.OutcomeCommitted, commitRow())
 	})
 }
 

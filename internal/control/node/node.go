@@ -64,6 +64,8 @@ type Options struct {
 	Join           *Join
 	// AllowsRestart lets an operator end Run with ErrRestartRequested.
 	AllowsRestart bool
+	// ProcessStartedAt is that of environment.Environment.
+	ProcessStartedAt time.Time
 	// CheckRestart, if set, can refuse an operator's restart. It receives the active cluster version.
 	CheckRestart func(context.Context, version.Cluster) error
 	// ClusterVersions default to version.Supported.
@@ -221,7 +223,7 @@ func newEnvironment(options Options, self topology.Node) *environment.Environmen
 		FileSystem: options.FileSystem, DataDirectory: options.DataDirectory,
 		VolatileFileSystem: options.VolatileFileSystem, VolatileDirectory: options.VolatileDirectory,
 		Config: watch.NewValue(options.Config), Topology: watch.NewValue(options.Topology),
-		FileSourceNames: listSourceNames(options.Topology),
+		FileSourceNames: listSourceNames(options.Topology), ProcessStartedAt: options.ProcessStartedAt,
 		SettingsVersion: watch.NewValue(freshness.SettingsVersion{}),
 		InjectedLag:     watch.NewValue(time.Duration(0)),
 		Logger:          endpoint.Logger, Metrics: options.Metrics,

@@ -25,7 +25,10 @@ type reportOrigin struct {
 func (n *Node) buildRecoveryConfig() recovery.Config {
 	host, _, _ := net.SplitHostPort(n.env.Self.NodeAddress)
 	isOnLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
-	return recovery.Config{Name: n.env.Self.Name, Incarnation: n.incarnation, IsOnLoopback: isOnLoopback}
+	return recovery.Config{
+		Name: n.env.Self.Name, Incarnation: n.incarnation, IsOnLoopback: isOnLoopback,
+		ProcessStartedAt: n.env.ProcessStartedAt,
+	}
 }
 
 // buildLogStatus includes the entries that a leader has sent but not yet synced, because a recovering member may have

@@ -15,6 +15,9 @@ var ErrNotAwaited = errors.New("the member does not wait for this command")
 
 // Config describes one process of a member.
 type Config struct {
+	// ProcessStartedAt is that of environment.Environment.
+	ProcessStartedAt time.Time
+
 	Name string
 	// Incarnation is random for each process. It is the restart nonce.
 	Incarnation uint64
@@ -125,7 +128,12 @@ func NewTrusted(config Config, generations GenerationTable) *Machine {
 func NewWithEvidence(config Config, generations GenerationTable, evidence raftlog.Evidence,
 	wallTime time.Time) *Machine {
 	m := &Machine{config: config, generations: generations, phase: PhaseCheckingEvidence, wait: evidenceWait}
-	m.reports, m.downtime = map[string]Report{}, wallTime.Sub(time.UnixMilli(int64(evidence.RunningAtMilliseconds)))
+	runningAt := time.UnixMilli(int64(evidence.RunningAtMilliseconds))
+	m.reports = map[string]Report{}
+	// A process that has only replaced its executable since it ran has been paused, not down.
+	if config.ProcessStartedAt.IsZero() || runningAt.Before(config.ProcessStartedAt) || runningAt.After(wallTime) {
+		m.downtime = wallTime.Sub(runningAt)
+	}
 	return m
 }
 

@@ -146,6 +146,17 @@ func TestFloorIgnoresUncountedLearner(t *testing.T) {
 	}
 }
 
+func TestSoleVoterThatHasReplacedItsExecutable(t *testing.T) {
+	// The second process has never run as a voter, so it was already waiting.
+	for startOffset, expected := range map[time.Duration]State{-time.Second: Recovered, time.Minute: AwaitsResume} {
+		config := Config{Name: "a", ProcessStartedAt: startTime.Add(startOffset)}
+		evidence := raftlog.Evidence{RunningAtMilliseconds: uint64(startTime.UnixMilli())}
+		m := NewWithEvidence(config, nil, evidence, startTime.Add(time.Hour))
+		newScenario(8, "a").runPoll(m)
+		require.Equal(t, expected, m.GetWait().State)
+	}
+}
+
 func TestSoleVoterWithEvidence(t *testing.T) {
 	for name, test := range map[string]struct {
 		downtime     time.Duration
