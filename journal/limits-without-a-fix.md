@@ -37,7 +37,7 @@ saved watermark. `needsUnverifiedAge` replaces that because it exceeds `max_stal
 | Refuse whenever a verified age exceeds `max_stale` | One condition. The script refused in 4 of 4 runs, as cd0fa5f does, and the tests of `role/cache` and `control/node` passed. It refuses A: a cache that was itself down for that long. |
 | Admit by the unverified age, and label with the verified one | Not built. It serves A with a true label, but labels could exceed `max_stale`, which `ClassifyAge` refuses. |
 
-Only a cache without any verified watermark has no fix. With its saved file deleted, the first option still labeled 4.8 s after 8.8 s.
+The first option is in use, because a false label is worse than a refusal. Only a cache without any verified watermark has no fix. With its saved file deleted, the first option still labeled 4.8 s after 8.8 s.
 
 **`cluster up` on an old copy of a source that can grow.** A reboot and a copy from before the growth are equal, but the member then waits for `source resume`, and `cluster up` made that call for it.
 A source grew from one member to three, and one old disk lost an acknowledged write. With `--manual-init` it did not serve. To leave the call to the operator closes that,

@@ -67,10 +67,9 @@ func (s *tableState) load(current *layout, route *tableRoute, batch *lookup.Batc
 	}
 }
 
-// needsUnverifiedAge is false while the verified age allows a label, because only that one cannot omit a freeze.
+// needsUnverifiedAge is false once there is a verified age, because only that one cannot omit a freeze.
 func (s *tableState) needsUnverifiedAge() bool {
-	maxStale := s.limits.MaxStale
-	return maxStale > 0 && s.progress.ComputeAge(s.now) > maxStale-min(maxStale/16, lookup.MaxDuration)
+	return s.limits.MaxStale > 0 && !s.progress.Newest.Moment.IsVerified()
 }
 
 func (s *tableState) isOnTarget(moment freshness.Moment) bool {
