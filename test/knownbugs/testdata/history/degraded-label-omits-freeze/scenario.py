@@ -26,7 +26,7 @@ def reproduce_bug(workspace, loses_watermarks):
         cluster.inject_fault("kill", CACHE)
         if loses_watermarks:
             (directory,) = list_volatile_directories(cluster.get_node(CACHE)["data_directory"])
-            (directory / "verified-watermarks.json").unlink()
+            (directory / "state" / "verified-watermarks.json").unlink()
         if not IS_CONTROL:
             cluster.inject_fault("clock", "source", "--offset=10s")
         time.sleep(0.5)
