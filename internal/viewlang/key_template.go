@@ -1,6 +1,7 @@
 package viewlang
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -114,8 +115,14 @@ func (e *Evaluator) appendDecodedText(buffer []byte, placeholder *expression, ta
 		return nil, err
 	}
 	text := source.decodeText(aliasString(buffer[start:]))
-	if target.ignoresPaddingOf(source) {
+	switch {
+	case target.ignoresPaddingOf(source):
 		text = strings.TrimRight(text, " ")
+	case source.isRawBytea() && target.isHexBytea():
+		text = `\x` + hex.EncodeToString([]byte(text))
+	case source.isHexBytea() && target.isRawBytea():
+		decoded, err := hex.DecodeString(strings.TrimPrefix(text, `\x`))
+		return append(buffer[:start], decoded...), err
 	}
 	// A part that a view has rendered from a JSON value of any type has the spelling of JSON.
 	isRespelled := target.kind == kindText && target.sqlName == "" && (source.isColumnText || source.scale != 0)

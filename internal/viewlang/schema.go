@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	byteaName   = "bytea"
 	citextName  = "citext"
 	varcharName = "character varying"
 )
@@ -36,7 +37,7 @@ var sqlTypes = map[string]*valueType{
 }
 
 var opaqueTypesWithOneSpelling = []string{
-	"bit", "bit varying", "bytea", "cidr", "inet", "ltree", "macaddr", "macaddr8", "money", "oid", "pg_lsn",
+	"bit", "bit varying", byteaName, "cidr", "inet", "ltree", "macaddr", "macaddr8", "money", "oid", "pg_lsn",
 	"daterange", "int4range", "int8range", "tsrange", "tstzrange",
 	"datemultirange", "int4multirange", "int8multirange", "tsmultirange", "tstzmultirange",
 }
@@ -123,7 +124,7 @@ func (c Column) buildRowType() *valueType {
 		return field
 	}
 	t := c.buildTextType()
-	if t.isWholeText = t.scalar == 0; c.Type == "bytea" {
+	if t.isWholeText = t.scalar == 0; c.Type == byteaName {
 		t.kind = kindText
 	}
 	return t

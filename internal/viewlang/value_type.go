@@ -101,6 +101,9 @@ func (t *valueType) String() string {
 // appendFingerprint appends what evaluation depends on, without the members of an object. It is equal for types that
 // differ only in their range, such as integer and bigint.
 func (t *valueType) appendFingerprint(buffer []byte) []byte {
+	if t.sqlName == byteaName {
+		buffer = append(buffer, byteaName...)
+	}
 	if buffer = fmt.Append(buffer, t.kind, t.scalar, t.encoding, t.isWholeText); t.element != nil {
 		return t.element.appendFingerprint(buffer)
 	}
@@ -108,6 +111,11 @@ func (t *valueType) appendFingerprint(buffer []byte) []byte {
 }
 
 func (t *valueType) isText() bool { return kindLiteral <= t.kind && t.kind <= kindInexactText }
+
+// isRawBytea reports whether t is a bytea that was a whole row. It holds the bytes, where any other holds them in hex.
+func (t *valueType) isRawBytea() bool { return t.kind == kindText && t.sqlName == byteaName }
+
+func (t *valueType) isHexBytea() bool { return t.kind == kindOpaque && t.sqlName == byteaName }
 
 func (t *valueType) isContainer() bool {
 	return t.kind == kindJSON || t.kind == kindArray || t.kind == kindObject

@@ -1,0 +1,32 @@
+package viewlang
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// renderJoinedKey returns the key that the row t:1 of input joins in the table u.
+func renderJoinedKey(t *testing.T, input, joined *Schema, placeholder, row string) (joinedKey string) {
+	t.Helper()
+	body := "from: t:<id>\nkey: v:x\njoin: {j: 'u:<" + placeholder + ">'}"
+	definition, _, mistake := compileView(t, body, map[string]*Schema{"t": input, "u": joined})
+	require.Empty(t, mistake)
+	from := Input{Value: definition.ConvertBaseValue([]byte(row)), Version: 1}
+	definition.AcquireEvaluator().Evaluate(nil, []byte("t:1"), from, func(_ int, key []byte) Input {
+		joinedKey = string(key)
+		return Input{}
+	})
+	return joinedKey
+}
+
+func TestByteaJoinsAsValueAndAsField(t *testing.T) {
+	valueTable, fieldTable := buildSchema("t:<integer>", " bytea"), buildSchema("t:<integer>", "digest bytea")
+	_, byValue, _ := compileView(t, "from: t:<id>\nkey: v:<row>", map[string]*Schema{"t": valueTable})
+	byValue.key.literals[0] = "u:"
+	for value, digits := range map[string]string{"\xca\xfe\x00": "cafe00", `"a"`: "226122", `\x00`: "5c783030", "": ""} {
+		require.Equal(t, `u:\x`+digits, renderJoinedKey(t, valueTable, buildSchema("u:<bytea>"), "row", value))
+		require.Equal(t, "u:"+value, renderJoinedKey(t, fieldTable, byValue, "row.digest", `{"digest":"\\x`+digits+`"}`))
+		require.Equal(t, "u:"+value, renderJoinedKey(t, valueTable, byValue, "row", value))
+	}
+}
