@@ -142,8 +142,9 @@ func describeType(types []dataType) string {
 		return describeType(types[1:]) + "[]"
 	case first.Kind == "e":
 		return "enum"
-	case NormalizeType(first.OID) == pgtype.TextOID:
-		return "text"
+	case first.OID == pgtype.VarcharOID:
+		// No view depends on the length limit.
+		return "character varying"
 	case slices.Contains(extensionTypes, first.Name):
 		return first.Name
 	default:
