@@ -191,9 +191,19 @@ func (t *valueType) encodeSuffix(buffer []byte, start int) (_ []byte, isValid bo
 		if strings.HasSuffix(text, " ") {
 			return buffer, false
 		}
-		buffer = append(buffer, strings.Repeat(" ", max(t.paddedLength-countCharacters(text), 0))...)
+		buffer = append(buffer, t.getPadding(text)...)
 	}
 	return t.escape.EncodeSuffix(buffer, start), true
+}
+
+// getPadding returns the spaces that follow text in a key part of the type char(n).
+func (t *valueType) getPadding(text string) string {
+	for _, literal := range t.unpaddedLiterals {
+		if strings.TrimRight(literal, " ") == text {
+			return literal[len(text):]
+		}
+	}
+	return strings.Repeat(" ", max(t.paddedLength-countCharacters(text), 0))
 }
 
 func (t *valueType) respellNumber(buffer []byte, start int) (_ []byte, isValid bool) {

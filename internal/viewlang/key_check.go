@@ -104,6 +104,7 @@ func (t *valueType) getKeyPartType() *valueType {
 		return &valueType{kind: kindText, collation: t.collation}
 	}
 	part := &valueType{kind: t.kind, scalar: t.scalar, encoding: t.encoding, sqlName: t.sqlName, collation: t.collation}
+	part.unpaddedLiterals = t.unpaddedLiterals
 	part.isQuoted = t.kind == kindNumber || t.kind == kindBoolean
 	return part
 }
@@ -194,6 +195,7 @@ func (c *checker) checkJoinedPart(s segment, values []*expression, target *value
 func (t *valueType) hasKeyTextOf(target *valueType) bool {
 	part := t.getKeyPartType()
 	return target.kind == kindUnchecked || part.encoding == target.encoding && (t.kind != kindScalar || !t.isDeclared) &&
+		slices.Equal(part.unpaddedLiterals, target.unpaddedLiterals) &&
 		(part.isSameType(target) || part.isText() && target.isText())
 }
 

@@ -30,3 +30,22 @@ func TestByteaJoinsAsValueAndAsField(t *testing.T) {
 		require.Equal(t, "u:"+value, renderJoinedKey(t, valueTable, byValue, "row", value))
 	}
 }
+
+func TestDefaultOfPaddedColumnKeepsItsSpellingInKey(t *testing.T) {
+	input := buildSchema("t:<integer>", "country character(3)", "other character(3)")
+	for _, placeholder := range []string{"row.country ?? 'XX'", "row.other ?? (row.country ?? 'XX')"} {
+		body := "from: t:<id>\nkey: v:<" + placeholder + ">"
+		for country, expected := range map[string]string{`null`: "XX", `"XX "`: "XX", `"DE "`: "DE "} {
+			definition, output, _ := compileView(t, body, map[string]*Schema{"t": input})
+			row := `{"country":` + country + `}`
+			key, _, rowError := evaluateRow(definition, "t:1", row)
+			require.Nil(t, rowError)
+			require.Equal(t, "v:"+expected, key)
+			require.NoError(t, output.CheckKey([]byte(key)))
+			require.Error(t, output.CheckKey([]byte("v:XX ")))
+			if output.key.literals[0] = "u:"; country != "null" {
+				require.Equal(t, "u:"+expected, renderJoinedKey(t, input, output, "row.country", row))
+			}
+		}
+	}
+}

@@ -22,6 +22,10 @@ func unifyTypes(types ...*valueType) (*valueType, []converter) {
 			if common.keyColumn, common.collation = "", cmp.Or(common.collation, t.collation); t.kind == kindLiteral {
 				converters[i] = newStringConverter(anchor.encodeLiteral)
 			}
+			if anchor.paddedLength > 0 {
+				literals := slices.Concat(common.unpaddedLiterals, t.unpaddedLiterals, t.literals)
+				common.unpaddedLiterals = slices.Compact(slices.Sorted(slices.Values(literals)))
+			}
 		}
 		return common, converters
 	}

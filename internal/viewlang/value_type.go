@@ -66,6 +66,8 @@ type valueType struct {
 	isSQLElement bool
 	// literals holds the string literals that the value can be.
 	literals []string
+	// unpaddedLiterals holds the literals that a char(n) can be. In a key, a value that equals one has its spelling.
+	unpaddedLiterals []string
 	// span is set for a placeholder that covers more of a key than one part.
 	span *keyLayout
 	container
@@ -101,6 +103,9 @@ func (t *valueType) String() string {
 // appendFingerprint appends what evaluation depends on, without the members of an object. It is equal for types that
 // differ only in their range, such as integer and bigint.
 func (t *valueType) appendFingerprint(buffer []byte) []byte {
+	for _, literal := range t.unpaddedLiterals {
+		buffer = fmt.Appendf(buffer, "%q", literal)
+	}
 	if t.sqlName == byteaName {
 		buffer = append(buffer, byteaName...)
 	}
