@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -14,15 +15,20 @@ import (
 // collationStepFactor is the cost of a sort key, relative to that of a visit of its text.
 const collationStepFactor = 64
 
+// digitSequence captures a number without its leading zeros.
+var digitSequence = regexp.MustCompile(`0*(\p{Nd}+)`)
+
 // collation is an order of text. Texts that a language calls equal are in the order of their bytes, as in PostgreSQL.
 type collation struct {
 	// collators is nil for the order of bytes.
 	collators *sync.Pool
+	rules     collationRules
 }
 
 type collator struct {
 	*collate.Collator
-	buffer collate.Buffer
+	buffer      collate.Buffer
+	adjustedKey []byte
 }
 
 func parseCollation(name string) (*collation, error) {
@@ -33,7 +39,12 @@ func parseCollation(name string) (*collation, error) {
 	if err != nil {
 		return nil, fmt.Errorf("expected `bytes` or a language tag such as en, sv or de-u-co-phonebk, found %.80q", name)
 	}
-	return &collation{collators: &sync.Pool{New: func() any { return &collator{Collator: collate.New(tag)} }}}, nil
+	rules, err := findCollationRules(tag)
+	if err != nil {
+		return nil, err
+	}
+	newCollator := func() any { return &collator{Collator: collate.New(rules.tag)} }
+	return &collation{collators: &sync.Pool{New: newCollator}, rules: rules}, nil
 }
 
 func (c *collation) isLinguistic() bool { return c != nil && c.collators != nil }
@@ -42,7 +53,14 @@ func (c *collation) isLinguistic() bool { return c != nil && c.collators != nil 
 func (c *collation) appendSortKey(buffer []byte, text string) []byte {
 	if c.isLinguistic() {
 		pooled := c.collators.Get().(*collator)
-		buffer = appendTerminated(buffer, aliasString(pooled.KeyFromString(&pooled.buffer, text)))
+		collatedText := text
+		if c.rules.isNumeric {
+			// collate omits the digit count of zero, and so orders a0c after a1b. A leading 1 preserves the numeric order.
+			collatedText = digitSequence.ReplaceAllString(text, "1$1")
+		}
+		key := pooled.KeyFromString(&pooled.buffer, collatedText)
+		pooled.adjustedKey = c.rules.appendAdjustedKey(pooled.adjustedKey[:0], key, text)
+		buffer = appendTerminated(buffer, aliasString(pooled.adjustedKey))
 		pooled.buffer.Reset()
 		c.collators.Put(pooled)
 	}

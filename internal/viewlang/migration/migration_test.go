@@ -38,6 +38,7 @@ var testTable = viewlang.Table{
 			Locale:    "sv_SE.UTF-8",
 		},
 		{Name: "title", Type: "text", Collation: "custom"},
+		{Name: "label", Type: "text", Collation: "shifted", Locale: "en-u-ka-shifted"},
 	},
 }
 
@@ -86,6 +87,7 @@ func TestViewWithoutOneSafeRepairKeepsItsMistake(t *testing.T) {
 		"row.email == 'a@example.com'":          "citext",
 		"row.price == '0'":                      "money",
 		"row.day > '2027-03'":                   "is not a date",
+		"row.label < 'b'":                       "collate",
 		"row.title < 'b'":                       "collate",
 		"row.name < 'b' && row.code < 'b'":      "collate",
 		"code matches '^a%3[Aa]'":               "its escapes",

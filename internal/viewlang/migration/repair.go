@@ -110,7 +110,7 @@ func (m *migrator) findLanguage(collation string) string {
 			}
 			// A locale of the C library ends with its encoding.
 			locale, _, _ := strings.Cut(column.Locale, ".")
-			if tag, err := language.Parse(locale); err == nil {
+			if tag, err := language.Parse(locale); err == nil && viewlang.CheckCollation(tag.String()) == nil {
 				return tag.String()
 			}
 		}

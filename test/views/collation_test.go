@@ -1,0 +1,71 @@
+package views
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
+	"github.com/betterfield/freshpath/internal/viewlang"
+)
+
+const (
+	collatedLetters = "abcdefghijklmnopqrstuvwxyzABIZáàâäÄåÅæçčćđéèêěíłñňóöÖøšúüž" +
+		"αβωΩабвгґдеёєжиійкяЯაբאבابيሀሰकहকহਕਹકહକହகனకహಕಹകഹකහกฮກຮཀကសᎠあアん가힘中文一"
+	collatedWords = "aa Aa Aalborg ab Ab AB a-b a_b ch cz dz lj ll ng nj sh cote coté côte côté " +
+		"- 0 1 9 10 007 a0 a2 a02 a9 a10 a11 a0b a1b a0c a00b"
+	supportedTags = "und en nb no nn da sv de fr fr-CA es ru uk el zh ja ko hr sr-Latn ar he hi en-u-kn en-u-kn-true " +
+		"en-u-kn-false en-u-kf-upper da-u-kf-false fr-u-kb ru-u-kf-upper-kn nb-NO-u-kn de-u-co-phonebk " +
+		"de-DE-u-co-phonebk zh-u-co-stroke zh-u-co-pinyin en-u-ks-level1 ru-u-ks-level1 da-u-ks-level2"
+)
+
+// knownInversions holds the pairs whose order differs in CLDR 23, by tag.
+var knownInversions = map[string]string{
+	"de-u-co-phonebk": "Ä < æ", "de-DE-u-co-phonebk": "Ä < æ",
+	"bs-Cyrl": "й < і", "mk": "й < і", "sr": "й < і", "sr-Cyrl": "й < і",
+}
+
+func TestCollationsEqualICU(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute(fmt.Sprintf(`CREATE TABLE words (id serial PRIMARY KEY, word text);
+		INSERT INTO words (word) SELECT unnest(string_to_array('%s', NULL) || string_to_array('%s', ' '))`,
+		collatedLetters, collatedWords))
+	d := loadDatabase(t, server, map[string]string{"word": formatMapping("words", "word:<id>")})
+	tags := strings.Fields(supportedTags)
+	for _, row := range d.queryTexts(`SELECT left(collname, -6) FROM pg_collation
+		WHERE collname ~ '^\w+(-\w{4})?-x-icu$'`) {
+		if tag := string(row[0]); viewlang.CheckCollation(tag) == nil && !slices.Contains(tags, tag) {
+			tags = append(tags, tag)
+		}
+	}
+	for _, tag := range tags {
+		fields := "from: 'word:<id>', key: 'v:all', select: row.word, " +
+			"top: {limit: 999, by: row.word, order: ascending, collate: '" + tag + "'}"
+		table := d.compileView(d.formatConfig([]string{"word"}, map[string]string{"v": fields}), false)
+		var actual, inversions []string
+		require.NoError(t, json.Unmarshal([]byte(d.buildView(table.View).readRow("v:all")), &actual))
+		d.queryTexts(fmt.Sprintf(`CREATE COLLATION "test-%s" (provider = icu, locale = '%[1]s')`, tag))
+		expected := d.queryTexts(fmt.Sprintf(`SELECT word FROM words ORDER BY word COLLATE "test-%s"`, tag))
+		require.Len(t, actual, len(expected))
+		for i := range expected[1:] {
+			lower, higher := string(expected[i][0]), string(expected[i+1][0])
+			if slices.Index(actual, lower) >= slices.Index(actual, higher) {
+				inversions = append(inversions, lower+" < "+higher)
+			}
+		}
+		assert.Subset(t, []string{knownInversions[tag]}, inversions, "tag=%s", tag)
+	}
+}
+
+func TestUnsupportedCollationIsRefused(t *testing.T) {
+	for tag := range strings.FieldsSeq("lv th fa-AF en-US-u-va-posix en-US-posix en-u-kr-grek en-u-ka-shifted en-u-kc " +
+		"en-u-co-phonebk es-u-co-trad en-u-kn-maybe en-u-ks-level4 en-x-kn de-1996") {
+		assert.ErrorContains(t, viewlang.CheckCollation(tag), "is not supported", tag)
+	}
+}
