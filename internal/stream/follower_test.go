@@ -370,10 +370,6 @@ func (closedLimiter) CheckCapacity(_ time.Duration, isStale bool) error {
 func TestBypassStreamPastItsBudgetAsksAsStale(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
-		c.source.tracker.IssuerClock = c.source.clock
-		c.source.tracker.FindSettings = func(freshness.Moment) (freshness.SettingsVersion, error) {
-			return freshness.SettingsVersion{Config: c.configVersion.Load()}, nil
-		}
 		c.source.publisher.BypassLimiter = closedLimiter{slowLimiter{1 << 30}}
 		replica, r := c.startRelay("replica", c.source), c.newRelay("cache", 0)
 		r.env.Self.Role = topology.RoleCache
