@@ -29,3 +29,5 @@ on an otherwise idle virtual machine with 32 AMD EPYC cores, in the order of the
 | `best_sellers` | 152, 160, 142 | 159, 155, 142 | 1.02 |
 
 The fleet shape of cd0fa5f is the baseline for later work. Its 18 nodes are not confined to a few cores here, and take 3.4 of them.
+
+`FGET` varied most. With both binaries sharing one core, five more pairs gave 1.00 to 1.02 of the CPU time.
