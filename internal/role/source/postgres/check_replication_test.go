@@ -171,3 +171,13 @@ func TestExternalFencingNeedsNoQuorum(t *testing.T) {
 	}
 	require.Equal(t, 1, c.countLoads("database"))
 }
+
+// The script fencing-advice-cannot-be-applied follows this advice in a running cluster.
+func TestMinorityAdviceRestoresQuorumBeforeConfigApply(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping)
+	f.server.ChangeSetting("synchronous_standby_names", "ANY 1 (a, b, c)")
+	script, hasError := f.check(2)
+	require.True(t, hasError)
+	require.Contains(t, script, "`config apply` needs a majority too")
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 )
 
@@ -124,4 +125,51 @@ func TestOwnersFunctionGivesTheConnectorNoPrivilege(t *testing.T) {
 	for _, table := range []string{"secrets", "orders", "prices"} {
 		require.ErrorContains(t, callFunction(table, equals), "may not run this query", table)
 	}
+}
+
+func TestSetupGrantsReaderPrivilegesOfQuery(t *testing.T) {
+	t.Parallel()
+	const roles = `CREATE ROLE reviewer; CREATE ROLE reader LOGIN REPLICATION; CREATE SCHEMA extensions;
+		CREATE SCHEMA private; CREATE FUNCTION private.get_secret() RETURNS integer RETURN 1;`
+	const forcedSecurity = `; GRANT USAGE ON SCHEMA extensions TO reviewer;
+		ALTER TABLE prices ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`
+	const function = plainTable + `; CREATE FUNCTION extensions.negate(integer) RETURNS integer IMMUTABLE RETURN -$1;`
+	const extensionKey = plainTable + `; CREATE EXTENSION citext SCHEMA extensions;
+		ALTER TABLE prices ALTER id TYPE extensions.citext`
+	for name, schema := range map[string]string{
+		"inlined function": function + `CREATE FUNCTION wrap(integer) RETURNS integer IMMUTABLE LANGUAGE sql
+			AS 'SELECT extensions.negate($1)'; CREATE INDEX ON prices (wrap(id))` + forcedSecurity,
+		"revoked function": function + `REVOKE ALL ON FUNCTION extensions.negate FROM PUBLIC;
+			GRANT EXECUTE ON FUNCTION extensions.negate TO reviewer;
+			CREATE INDEX ON prices (id) WHERE id > extensions.negate(1)` + forcedSecurity,
+		"key operator":                      extensionKey,
+		"key operator, forced row security": extensionKey + forcedSecurity,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newOwnerFixture(t, roles+schema+"; ALTER TABLE prices OWNER TO reviewer")
+			l, rowCount := f.startConnector("a").waitUntilFresh().connectLoader(), 0
+			require.NoError(t, l.runReader(t.Context(), func(reader *tableReader) error {
+				countRow := func(_, _ []byte) error { rowCount++; return nil }
+				return reader.readKeys(t.Context(), []string{"price:1"}, countRow)
+			}))
+			require.Equal(t, 1, rowCount)
+			const hasNoGrantSQL = "SELECT nspacl IS NULL FROM pg_namespace WHERE nspname = 'private'"
+			require.True(t, pgtest.Query[bool](f.server, hasNoGrantSQL))
+		})
+	}
+}
+
+func TestReaderWritesNoTemporaryFile(t *testing.T) {
+	t.Parallel()
+	f := newOwnerFixture(t, plainTable+`; INSERT INTO prices (id, cents) SELECT generate_series(2, 5000), 100;
+		CREATE ROLE reviewer; ALTER TABLE prices OWNER TO reviewer; CREATE ROLE reader LOGIN REPLICATION;
+		GRANT SET ON PARAMETER temp_file_limit TO reader`)
+	l := f.startConnector("a").waitUntilFresh().connectLoader()
+	f.execute(l.conn, "SET work_mem = '64kB'; SET temp_file_limit = 0")
+	allPages, rowCount := catalog.Condition{Comparisons: pageRange, Operands: [][]string{{"(0,0)", "(1000,0)"}}}, 0
+	require.NoError(t, l.runReader(t.Context(), func(reader *tableReader) error {
+		return reader.readRows(t.Context(), allPages, func(_, _ []byte) error { rowCount++; return nil })
+	}))
+	require.Equal(t, 5000, rowCount)
 }

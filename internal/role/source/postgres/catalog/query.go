@@ -27,7 +27,8 @@ func (r *Reader) FormatQuery(shape *Shape, condition Condition) string {
 	if r.Role == "" {
 		return formatDirectQuery(shape, columns, condition)
 	}
-	return fmt.Sprintf("SELECT %s(%d::oid, %d::oid::regclass, ARRAY[%s], ARRAY[%s], ARRAY[%s], ARRAY[%s], ARRAY[%s]); FETCH ALL table_rows",
+	return fmt.Sprintf("SELECT %s(%d::oid, %d::oid::regclass, ARRAY[%s], ARRAY[%s], ARRAY[%s], ARRAY[%s], ARRAY[%s]); "+
+		"SET LOCAL "+readerMemorySQL+"; FETCH ALL table_rows",
 		r.Function, r.RoleOID, shape.OID,
 		joinSQL(columns, ", ", func(column Column) string { return QuoteText(column.Name) }),
 		joinSQL(condition.Comparisons, ", ", func(c Comparison) string { return QuoteText(c.Column) }),

@@ -44,11 +44,16 @@ BEGIN
   MOVE ABSOLUTE 0 IN table_rows;
 END `
 
+// readerMemorySQL makes room for the rows of one statement of a load, which PostgreSQL would otherwise write to a
+// temporary file. The function stores them once, and the FETCH again.
+const readerMemorySQL = "work_mem = '64MB'"
+
 // readerFunctionSQL takes the schema, the function's name and body, its owner, and the connector's role. Only a superuser
-// can give a function to a role without CREATE on its schema. work_mem holds the rows of one statement of a load.
+// can give a function to a role without CREATE on its schema.
 const readerFunctionSQL = `CREATE OR REPLACE FUNCTION %[1]s.%[2]s(reader oid, source regclass, columns text[],
   compared_columns text[], compares_text boolean[], operators text[], operands text[][])
-  RETURNS void LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = ` + SearchPath + ` SET work_mem = '32MB' AS $$%[3]s$$;
+  RETURNS void LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = ` + SearchPath + ` SET ` + readerMemorySQL + `
+  AS $$%[3]s$$;
 REVOKE ALL ON FUNCTION %[1]s.%[2]s FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION %[1]s.%[2]s TO %[5]s;
 GRANT CREATE ON SCHEMA %[1]s TO %[4]s;
@@ -60,15 +65,44 @@ BEGIN
   IF reader IS NOT NULL THEN EXECUTE 'REVOKE CREATE ON SCHEMA %[1]s FROM ' || reader; END IF;
 END $$;`
 
-// formatReaderSQL returns an expression for the Reader of the table c. nameSQL is config.Postgres.Name. An owner is subject to
-// forced row security, so a role of its own with BYPASSRLS then takes its place.
-func formatReaderSQL(nameSQL string) string {
+// missingPrivilegesSQL is the part of formatReaderSQL for Reader.MissingPrivileges. A read by key names the operators
+// of a unique index. The planner evaluates or inlines the functions of indexes, statistics, constraints and partition
+// keys. pg_depend omits what their bodies name, so any schema of functions or types that the owner may use counts.
+const missingPrivilegesSQL = `ARRAY(WITH called (function_id) AS (
+		SELECT coalesce(oprcode::oid, callee.refobjid) FROM tree
+		JOIN pg_depend part ON part.refclassid = 'pg_class'::regclass AND part.refobjid = id
+			AND part.classid = ANY ('{pg_class, pg_statistic_ext, pg_constraint}'::regclass[])
+		JOIN pg_depend callee ON callee.classid = part.classid AND callee.objid = part.objid
+			AND callee.refclassid = ANY ('{pg_proc, pg_operator}'::regclass[])
+		LEFT JOIN pg_operator o ON callee.refclassid = o.tableoid AND callee.refobjid = o.oid),
+	needed (schema_id) AS (
+		SELECT oprnamespace FROM pg_index JOIN pg_opclass k ON k.oid = ANY (indclass)
+		JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype
+		JOIN pg_operator o ON o.oid = amopopr
+		WHERE indrelid = c.oid AND indisunique AND indpred IS NULL AND indexprs IS NULL
+		UNION SELECT s.oid FROM pg_namespace s
+		WHERE EXISTS (TABLE called) AND NOT starts_with(s.nspname, 'pg_') AND s.nspname <> $2::name
+			AND has_schema_privilege(c.relowner, s.oid, 'USAGE')
+			AND s.oid IN (SELECT pronamespace FROM pg_proc UNION SELECT oprnamespace FROM pg_operator
+				UNION SELECT typnamespace FROM pg_type WHERE typrelid = 0 AND typelem = 0
+				UNION SELECT cfgnamespace FROM pg_ts_config UNION SELECT dictnamespace FROM pg_ts_dict))
+	SELECT 'USAGE ON SCHEMA ' || schema_id::regnamespace FROM needed
+	WHERE NOT has_schema_privilege(coalesce(reader.rolname, 'public'), schema_id, 'USAGE')
+	UNION SELECT 'EXECUTE ON FUNCTION ' || function_id::regprocedure FROM called
+	WHERE has_function_privilege(c.relowner, function_id, 'EXECUTE')
+		AND NOT has_function_privilege(coalesce(reader.rolname, 'public'), function_id, 'EXECUTE') ORDER BY 1)`
+
+// formatReaderSQL returns an expression for the Reader of the table c. $2 is config.Postgres.Name, and privilegesSQL
+// gives MissingPrivileges. An owner is subject to forced row security, so a role with BYPASSRLS then replaces it.
+func formatReaderSQL(privilegesSQL string) string {
+	const nameSQL = "$2::name"
 	return `(WITH RECURSIVE tree (id) AS (SELECT c.oid UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id),
 		owners AS (SELECT DISTINCT (SELECT relowner FROM pg_class WHERE oid = id) AS owner_id FROM tree)
 	SELECT CASE WHEN (SELECT bool_and(pg_has_role(owner_id, current_user, 'SET')) FROM owners) THEN '{}' ELSE json_build_object(
 		'role', reader_name, 'roleOID', reader.oid::bigint, 'function', quote_ident(own.nspname) || '.' || quote_ident(proname), 'body', prosrc,
 		'isSchemaUsable', has_schema_privilege(reader.oid, c.relnamespace, 'USAGE'), 'isReadable', has_table_privilege(reader.oid, c.oid, 'SELECT'),
 		'mayCreate', has_schema_privilege(reader.oid, own.oid, 'CREATE'), 'ownsSchema', pg_has_role(reader.oid, own.nspowner, 'USAGE'),
+		'missingPrivileges', ` + privilegesSQL + `,
 		'partitionOwner', (SELECT min(owner_id::regrole::text) FROM owners WHERE NOT pg_has_role(owner_id, c.relowner, 'SET'))) END
 	FROM (SELECT CASE WHEN c.relrowsecurity AND c.relforcerowsecurity AND NOT rolbypassrls
 		THEN concat(` + nameSQL + `, '__', to_hex(hashtextextended(rolname, 0))) ELSE rolname END AS reader_name FROM pg_roles WHERE oid = c.relowner) AS named
@@ -82,7 +116,7 @@ func formatReaderSQL(nameSQL string) string {
 const readerFunctionPrefix = "read_as_"
 
 // ReaderSQL selects a Reader as JSON. It takes the OID of the table, and config.Postgres.Name.
-var ReaderSQL = "SELECT " + formatReaderSQL("$2::name") + " FROM pg_class c WHERE c.oid = $1::oid"
+var ReaderSQL = "SELECT " + formatReaderSQL("NULL") + " FROM pg_class c WHERE c.oid = $1::oid"
 
 // Reader is the role as which a load reads one table. The zero value is the connector's own.
 type Reader struct {
@@ -93,6 +127,9 @@ type Reader struct {
 	IsSchemaUsable, IsReadable, MayCreate, OwnsSchema bool
 	// PartitionOwner is the owner of a partition that cannot become the table's owner, or "".
 	PartitionOwner string
+	// MissingPrivileges, in the syntax of GRANT, are those that a query may need. A load is attempted without them,
+	// so ReaderSQL omits them.
+	MissingPrivileges []string
 }
 
 func formatReaderBody(name string) string { return fmt.Sprintf(readerBodySQL, name) }
@@ -117,7 +154,7 @@ func (t *tableCheck) checkReader() {
 			"revoke that privilege, or choose another postgres.name", role, t.schema, t.root.Name)
 	}
 	problem := r.DescribeProblem(t.name, t.root.Name)
-	if problem == "" {
+	if problem == "" && len(r.MissingPrivileges) == 0 {
 		return
 	} else if r.PartitionOwner != "" {
 		t.refuseTable("%s", problem)
@@ -127,6 +164,10 @@ func (t *tableCheck) checkReader() {
 		t.requireSQL("CREATE ROLE "+role+" BYPASSRLS;", "role %s, which reads one owner's tables with forced row security, does not exist", role)
 	}
 	t.requireTableAccess(role, r.IsSchemaUsable, r.IsReadable)
+	for _, privilege := range r.MissingPrivileges {
+		t.requireSQL("GRANT "+privilege+" TO "+role+";",
+			"role %s lacks %s for the operators and index functions of table %s", role, privilege, t.root.Name)
+	}
 	if body := formatReaderBody(t.name); !isSameBody(r.Body, body) {
 		function := fmt.Sprintf("%s%016x", readerFunctionPrefix, xxh3.HashString(r.Role))
 		t.requireSQL(formatTransaction(fmt.Sprintf(readerFunctionSQL, t.schema, function, body, role, t.role)),

@@ -86,7 +86,7 @@ var errSearchPathChanged = errors.New("the search_path of the role or the databa
 // to_regclass fails on a schema that the role may not use.
 var relationsSQL = `SELECT parts[cardinality(parts)]::name::text, (SELECT json_build_object('schema', quote_ident(nspname), 'isPartition', relispartition,
 		'isSchemaUsable', has_schema_privilege(n.oid, 'USAGE'), 'isReadable', has_table_privilege(c.oid, 'SELECT'), 'hasRowSecurity', row_security_active(c.oid),
-		'reader', ` + formatReaderSQL("$2::name") + `, 'members', (` + membersSQL + `))
+		'reader', ` + formatReaderSQL(missingPrivilegesSQL) + `, 'members', (` + membersSQL + `))
 		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 		WHERE c.oid = (SELECT CASE WHEN cardinality(parts) > 2 THEN to_regclass(name)::oid ELSE (SELECT named.oid
 			FROM unnest(CASE cardinality(parts) WHEN 2 THEN ARRAY[parts[1]::name] ELSE current_setting('freshpath.schemas')::name[] END) WITH ORDINALITY AS path (schema_name, rank)

@@ -55,7 +55,9 @@ func describeQuorumProblem(setting, serverName string, serverCount int, hasExter
 	case 2*(requiredCount+1) <= serverCount && !hasExternalFencing:
 		// A higher count would block every commit while too few standbys are connected.
 		return fmt.Sprintf("synchronous_standby_names=%q commits on %d of %d servers, which is not a majority; list each other server once, and no retired one, "+
-			"and require %d of them while that many are connected, %s", setting, requiredCount+1, serverCount, serverCount/2, fencingAdvice)
+			"and require %d of them while that many are connected, %s; `config apply` needs a majority too, "+
+			"so in a running cluster shorten the list or raise the count until it has stored that key",
+			setting, requiredCount+1, serverCount, serverCount/2, fencingAdvice)
 	}
 	return ""
 }
