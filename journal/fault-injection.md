@@ -24,3 +24,11 @@ Go's own timers are not slewed; no promise depends on them.
 ## Full disk
 `RLIMIT_FSIZE` needs no code in the node, but fails with `EFBIG`, spares new small files, and also stops the node's log. The node's file system is
 wrapped instead, and returns `ENOSPC` for creation, writes and preallocation. It does not model a partial write; the torn-record fault covers the result of one.
+
+## Slow nodes
+A CPU quota needs a writable cgroup, and `nice` does nothing on idle cores; neither was built. The supervisor alternates SIGSTOP and SIGCONT instead, under the lock that a pause takes,
+so no cycle resumes a paused node. Unlike a slow processor it also delays an idle node: with one of three caches at 0.33, the read p99 of a light load rose from 1.7 to 21 ms.
+
+## Clients in other regions
+`load --region-delay` reuses the scenarios' client network. With one region's only cache killed midway through 500 reads a second, and round trips of 30 to 80 ms, the read p99 was 2.8 ms without it
+and 34 ms with it (one run each). It is off by default, because it would change the workload of existing fault tests and of comparisons with earlier releases.

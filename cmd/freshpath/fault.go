@@ -27,6 +27,11 @@ type faultCommand struct {
 		nodesArgument
 		Wipe bool `help:"Empty the data directory first."`
 	} `cmd:"" help:"Kill the nodes if they run, then start them with the same addresses."`
+	Slow struct {
+		nodesArgument
+		Fraction float64       `arg:"" help:"From 0.01 to 1, such as 0.33; 1 ends the slowdown."`
+		Period   time.Duration `help:"Length of one cycle of SIGSTOP and SIGCONT (default: 30ms)."`
+	} `cmd:"" help:"Let the nodes run for only a fraction of the time."`
 	Lag struct {
 		nodesArgument
 		Duration time.Duration `arg:"" help:"Such as 8s; 0 ends the lag."`
@@ -51,7 +56,7 @@ type faultCommand struct {
 		nodesArgument
 		End bool `help:"Free the space."`
 	} `cmd:"" help:"Make every write to the data directory fail with ENOSPC."`
-	Heal struct{} `cmd:"" help:"End every lag, delay, partition, clock and disk fault."`
+	Heal struct{} `cmd:"" help:"End every slowdown, lag, delay, partition, clock and disk fault."`
 }
 
 type nodesArgument struct {
@@ -64,6 +69,7 @@ func (c *faultCommand) getAction(kind localcluster.ActionKind) localcluster.Acti
 		localcluster.ActionPause:     {Nodes: c.Pause.Nodes},
 		localcluster.ActionResume:    {Nodes: c.Resume.Nodes},
 		localcluster.ActionRestart:   {Nodes: c.Restart.Nodes, Wipe: c.Restart.Wipe},
+		localcluster.ActionSlow:      {Nodes: c.Slow.Nodes, Fraction: c.Slow.Fraction, Period: c.Slow.Period},
 		localcluster.ActionLag:       {Nodes: c.Lag.Nodes, Duration: c.Lag.Duration},
 		localcluster.ActionDelay:     {Nodes: c.Delay.From, To: c.Delay.To, Duration: c.Delay.Duration, Jitter: c.Delay.Jitter},
 		localcluster.ActionPartition: {Nodes: c.Partition.Nodes, End: c.Partition.End},

@@ -21,6 +21,9 @@ type loadCommand struct {
 	SourceAddress []string `placeholder:"HOST:PORT" help:"With --address: the http_address of every source node, for checking P5."`
 	Region        string   `help:"With --address: the region of the clients, under which a timeline also lists their reads."`
 	Config        string   `placeholder:"F" help:"With --address: the cluster's configuration file (default: the one that the source nodes store)."`
+	// RegionDelay shows what a read in another region costs, so set it when a test diverts reads. It is off by default
+	// to keep runs comparable with those of earlier releases (journal/fault-injection.md).
+	RegionDelay bool `help:"With --dir: clients pay the cluster's --round-trips to the caches of other regions."`
 
 	Duration      time.Duration       `default:"30s" help:"How long to offer load."`
 	StartAt       time.Time           `placeholder:"TIME" help:"Offer no load before this time, such as 2030-01-31T12:00:00Z, to align it with scheduled faults."`
@@ -79,6 +82,9 @@ func (c *loadCommand) Validate() error {
 	if c.Dir != "" && (c.Config != "" || len(c.SourceAddress) > 0 || c.Region != "") {
 		return errors.New("--dir supplies the configuration, the source addresses and the regions; omit --config, --source-address and --region")
 	}
+	if c.RegionDelay && c.Dir == "" {
+		return errors.New("--region-delay needs --dir")
+	}
 	if len(c.Generators) == 0 && (c.GeneratorIndex != 0 || c.StoreGroups != 1 || c.ListenHost != "") {
 		return errors.New("--generator-index, --store-groups and --listen-host need --generators")
 	}
@@ -121,6 +127,19 @@ func (c *loadCommand) createHistoryFile() (*os.File, error) {
 	return os.Create(c.History)
 }
 
+func (c *loadCommand) findLocalTarget(ctx context.Context) (workload.Target, error) {
+	manifest, err := localcluster.ReadManifest(c.Dir)
+	target := workload.NewLocalTarget(manifest)
+	if err != nil || !c.RegionDelay {
+		return target, err
+	}
+	if len(manifest.RoundTrips) == 0 {
+		return target, fmt.Errorf("--region-delay: the cluster in %s was started without --round-trips", c.Dir)
+	}
+	// The connections outlast an interrupt, so that the commits in flight get their outcomes.
+	return workload.NewClientNetwork(context.WithoutCancel(ctx), manifest).WrapTarget(target), nil
+}
+
 // findTarget gives each --address a client of its own, which prefers that cache's region.
 func (c *loadCommand) findTarget(ctx context.Context) (target workload.Target, cfg *config.Config, err error) {
 	addresses, err := c.listCacheAddresses()
@@ -128,11 +147,9 @@ func (c *loadCommand) findTarget(ctx context.Context) (target workload.Target, c
 		return target, nil, err
 	}
 	if c.Dir != "" {
-		manifest, err := localcluster.ReadManifest(c.Dir)
-		if err != nil {
+		if target, err = c.findLocalTarget(ctx); err != nil {
 			return target, nil, err
 		}
-		target = workload.NewLocalTarget(manifest)
 	} else {
 		for _, address := range addresses {
 			target.Regions = append(target.Regions, freshpath.Options{Addresses: []string{address}, Region: c.Region})

@@ -3,16 +3,54 @@ package main
 import (
 	"encoding/xml"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/transport/loopback"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
+
+func TestLoadClientsPayRoundTripsToOtherRegions(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 200 * time.Millisecond
+	cluster := startCluster(t, localcluster.Options{
+		Shape:      localcluster.Shape{Sources: 1, Regions: 2, Shards: 1, Replicas: 1, Caches: 1},
+		RoundTrips: []time.Duration{roundTrip},
+	})
+	// measurePing returns the fastest of three, from the client of r1 to the cache of region.
+	measurePing := func(hasRegionDelay bool, region string) time.Duration {
+		command := loadCommand{clusterFlags: clusterFlags{Dir: cluster.directory}, RegionDelay: hasRegionDelay}
+		target, _, err := command.findTarget(t.Context())
+		require.NoError(t, err)
+		dial := target.Regions[0].DialContext
+		if dial == nil {
+			dial = wire.TCP{}.Dial
+		}
+		connection, err := dial(t.Context(), cluster.GetManifest().ListRESPAddresses(region)[0])
+		require.NoError(t, err)
+		defer func() { _ = connection.Close() }()
+		fastest := time.Hour
+		for range 3 {
+			sentAt := time.Now()
+			_, err = io.WriteString(connection, "PING\r\n")
+			require.NoError(t, err)
+			_, err = io.ReadFull(connection, make([]byte, len("+PONG\r\n")))
+			require.NoError(t, err)
+			fastest = min(fastest, time.Since(sentAt))
+		}
+		return fastest
+	}
+	require.GreaterOrEqual(t, measurePing(true, "r2"), roundTrip)
+	require.Less(t, measurePing(true, "r1"), roundTrip/2)
+	require.Less(t, measurePing(false, "r2"), roundTrip/2)
+}
 
 func TestLoadFromSeveralGenerators(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Shape: localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 2, Views: 1}})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -36,6 +37,7 @@ const (
 	ActionPause     ActionKind = "pause"
 	ActionResume    ActionKind = "resume"
 	ActionRestart   ActionKind = "restart"
+	ActionSlow      ActionKind = "slow"
 	ActionLag       ActionKind = "lag"
 	ActionDelay     ActionKind = "delay"
 	ActionPartition ActionKind = "partition"
@@ -56,6 +58,9 @@ type Action struct {
 	Offset   time.Duration `json:"offset,omitempty"`
 	DriftPPM float64       `json:"drift_ppm,omitempty"`
 	SlewPPM  float64       `json:"slew_ppm,omitempty"`
+	// A slow node runs for Fraction of each Period. A Period of zero is the default.
+	Fraction float64       `json:"fraction,omitempty"`
+	Period   time.Duration `json:"period,omitempty"`
 	// Wipe empties the data directory in a restart.
 	Wipe bool `json:"wipe,omitempty"`
 	// End ends a partition or a full disk.
@@ -75,6 +80,12 @@ func (a Action) validate() error {
 	}
 	if math.IsNaN(a.SlewPPM) || math.Abs(a.SlewPPM) > maxSlewPPM {
 		return fmt.Errorf("slew-ppm=%v: expected a value from -%d to %d", a.SlewPPM, maxSlewPPM, maxSlewPPM)
+	}
+	if a.Kind == ActionSlow && (math.IsNaN(a.Fraction) || a.Fraction < minSlowFraction || a.Fraction > 1) {
+		return fmt.Errorf("fraction=%v: expected a value from %v to 1", a.Fraction, minSlowFraction)
+	}
+	if a.Period != 0 && (a.Period < minSlowPeriod || a.Period > maxFaultDuration) {
+		return fmt.Errorf("period=%v: expected a duration from %v to %v", a.Period, minSlowPeriod, maxFaultDuration)
 	}
 	return errors.Join(checkDuration("duration", a.Duration), checkDuration("jitter", a.Jitter))
 }
@@ -106,7 +117,7 @@ func (c *Cluster) InjectFault(ctx context.Context, action Action) ([]string, err
 }
 
 func (c *Cluster) applyAction(action Action, targets *targets) error {
-	if slices.Contains([]ActionKind{ActionKill, ActionPause, ActionResume, ActionRestart}, action.Kind) {
+	if slices.Contains([]ActionKind{ActionKill, ActionPause, ActionResume, ActionRestart, ActionSlow}, action.Kind) {
 		// The other nodes belong to the supervisors of other machines.
 		targets.names = slices.DeleteFunc(targets.names, func(name string) bool { return c.processes[name] == nil })
 	}
@@ -118,20 +129,38 @@ func (c *Cluster) applyAction(action Action, targets *targets) error {
 		c.forEachProcess(targets.names, (*process).pause)
 	case ActionResume:
 		c.forgetLeaders(ActionPause, targets.names)
-		c.forEachProcess(targets.names, func(p *process) { p.sendSignal(syscall.SIGCONT) })
+		c.forEachProcess(targets.names, func(p *process) { p.setPaused(false) })
 	case ActionRestart:
 		c.forgetLeaders(ActionPause, targets.names)
 		return c.restartNodes(targets.names, action.Wipe)
+	case ActionSlow:
+		var next slowdown
+		if action.Fraction < 1 {
+			next = slowdown{fraction: action.Fraction, period: cmp.Or(action.Period, defaultSlowPeriod)}
+			c.recordLeader(ActionSlow, targets)
+		} else {
+			c.forgetLeaders(ActionSlow, targets.names)
+		}
+		c.slowNodes(targets.names, next)
+	case ActionHeal:
+		delete(c.formerLeaders, ActionSlow)
+		c.slowNodes(slices.Collect(maps.Keys(c.slowdowns)), slowdown{})
+		return c.publishFaults(action, targets)
 	default:
-		faults, err := c.computeFaults(action, targets)
-		if err != nil {
-			return err
-		}
-		if err := fault.PublishState(c.directory.getPrivatePath(""), faults); err != nil {
-			return err
-		}
-		c.faults = faults
+		return c.publishFaults(action, targets)
 	}
+	return nil
+}
+
+func (c *Cluster) publishFaults(action Action, targets *targets) error {
+	faults, err := c.computeFaults(action, targets)
+	if err != nil {
+		return err
+	}
+	if err := fault.PublishState(c.directory.getPrivatePath(""), faults); err != nil {
+		return err
+	}
+	c.faults = faults
 	return nil
 }
 

@@ -101,7 +101,8 @@ type Cluster struct {
 	mutex     sync.Mutex
 	processes map[string]*process
 	faults    *fault.State
-	// formerLeaders are the nodes that `leader` named in a pause or a partition, by that action.
+	slowdowns map[string]slowdown
+	// formerLeaders are the nodes that `leader` named in a pause, a slowdown or a partition, by that action.
 	formerLeaders map[ActionKind][]string
 	isStopped     bool
 	// hasWrittenClusterID says that cluster.json has one, and manifestError is why its last write has failed.
@@ -126,7 +127,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	c := &Cluster{
 		options: options, placement: placement, directory: directory,
-		processes: map[string]*process{}, formerLeaders: map[ActionKind][]string{},
+		processes: map[string]*process{}, formerLeaders: map[ActionKind][]string{}, slowdowns: map[string]slowdown{},
 		faults: fault.State{DiskBytes: options.DiskBytes}.WithRoundTrips(placement, options.RoundTrips),
 	}
 	if c.access, err = c.options.prepareSecurity(); err == nil {
@@ -247,6 +248,7 @@ func (c *Cluster) startNode(node topology.Node) error {
 		return fmt.Errorf("start node %s: %w", name, err)
 	}
 	c.processes[name] = started
+	started.setSlowdown(c.slowdowns[name])
 	return nil
 }
 
@@ -274,7 +276,7 @@ func (c *Cluster) IsRunning(name string) bool {
 
 func (c *Cluster) buildManifest() Manifest {
 	manifest := Manifest{
-		FormatVersion: manifestFormatVersion, SupervisorPID: os.Getpid(),
+		FormatVersion: manifestFormatVersion, SupervisorPID: os.Getpid(), RoundTrips: c.options.RoundTrips,
 		ConfigFile: c.directory.getPrivatePath(configFileName), FaultAddress: c.faultAddress, IdentityDirectory: c.options.IdentityDirectory,
 	}
 	for _, node := range c.placement.ListAllNodes() {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -30,6 +31,8 @@ type Manifest struct {
 	ConfigFile string `json:"config_file"`
 	// IdentityDirectory is empty unless the cluster is secured.
 	IdentityDirectory string `json:"identity_directory,omitempty"`
+	// RoundTrips are those of Options.
+	RoundTrips []time.Duration `json:"round_trips_ns,omitempty"`
 	// FaultAddress is empty unless the cluster allows faults.
 	FaultAddress string         `json:"fault_address,omitempty"`
 	Nodes        []ManifestNode `json:"nodes"`

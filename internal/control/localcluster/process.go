@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -88,6 +90,11 @@ type process struct {
 	// exited is closed once the process is reaped.
 	exited         chan struct{}
 	isExitExpected atomic.Bool
+
+	// signalMutex orders each SIGSTOP and SIGCONT with the fields below.
+	signalMutex    sync.Mutex
+	isPaused       bool
+	cancelSlowdown context.CancelFunc
 }
 
 func (l *launcher) startProcess(node topology.Node, arguments []string, logFile string) (*process, error) {
@@ -153,14 +160,15 @@ func (p *process) sendSignal(signal syscall.Signal) { _ = p.command.Process.Sign
 func (p *process) stop(signal syscall.Signal) {
 	p.isExitExpected.Store(true)
 	p.sendSignal(signal)
-	p.sendSignal(syscall.SIGCONT)
+	p.setSlowdown(slowdown{})
+	p.setPaused(false)
 	defer time.AfterFunc(stopTimeout, func() { p.sendSignal(syscall.SIGKILL) }).Stop()
 	<-p.exited
 }
 
 // pause returns once every thread of the process has stopped.
 func (p *process) pause() {
-	p.sendSignal(syscall.SIGSTOP)
+	p.setPaused(true)
 	for deadline := time.Now().Add(stopTimeout); !p.hasExited() && hasRunningThread(p.getPID()) && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}

@@ -96,8 +96,8 @@ func (c *Cluster) findLeaders(ctx context.Context, action Action) ([]string, err
 	c.mutex.Lock()
 	if action.Kind == ActionResume {
 		former = slices.Clone(c.formerLeaders[ActionPause])
-	} else if action.Kind == ActionPartition && action.End {
-		former = slices.Clone(c.formerLeaders[ActionPartition])
+	} else if action.Kind == ActionPartition && action.End || action.Kind == ActionSlow && action.Fraction == 1 {
+		former = slices.Clone(c.formerLeaders[action.Kind])
 	}
 	c.mutex.Unlock()
 	if len(former) > 0 {

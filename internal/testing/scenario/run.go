@@ -38,7 +38,7 @@ type run struct {
 	directory string
 	config    *config.Config
 	cluster   *localcluster.Cluster
-	clients   *clientNetwork
+	clients   *workload.ClientNetwork
 	// nodeCPUs is empty unless the nodes are pinned.
 	nodeCPUs []int
 	monitor  *monitor
@@ -135,8 +135,8 @@ func (r *run) runCluster() (err error) {
 		return err
 	}
 	defer unpin()
-	r.clients = newClientNetwork(r.ctx, r.cluster.GetManifest(), options.RoundTrips)
-	defer r.clients.close()
+	r.clients = workload.NewClientNetwork(r.ctx, r.cluster.GetManifest())
+	defer r.clients.Close()
 	r.monitor = startMonitor(r.ctx, r.cluster.GetManifest())
 	defer r.monitor.stop()
 	return r.runTraffic()

@@ -95,14 +95,14 @@ func (r *run) apply(kind localcluster.ActionKind, nodes ...string) []string {
 func (r *run) isolate(nodes string, clientRegions ...string) {
 	side := r.apply(localcluster.ActionPartition, nodes)
 	for _, region := range clientRegions {
-		side = append(side, formatClientName(region))
+		side = append(side, workload.FormatClientName(region))
 	}
-	r.clients.partition(side)
+	r.clients.Partition(side)
 }
 
 func (r *run) heal() {
 	r.apply(localcluster.ActionHeal)
-	r.clients.heal()
+	r.clients.Heal()
 }
 
 func (r *run) setRates(rates workload.Rates) {

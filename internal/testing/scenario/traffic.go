@@ -53,7 +53,7 @@ func (r *run) runTraffic() (err error) {
 			}
 		},
 	}
-	target := r.clients.wrapTarget(workload.NewLocalTarget(r.cluster.GetManifest()))
+	target := r.clients.WrapTarget(workload.NewLocalTarget(r.cluster.GetManifest()))
 	target.ClientCount = r.scenario.setup.clientCount
 	disconnect, err := target.Connect(r.ctx, &options, 0)
 	if err != nil {
