@@ -2,6 +2,7 @@ package viewlang
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -214,6 +215,9 @@ func checkJoinedTypes(source, target *valueType) error {
 		target.kind == kindInexactText && (source.kind == kindInexactText || source.kind == kindLiteral):
 		return fmt.Errorf("SQL can call %s equal to %s with other bytes, which no key finds; "+
 			"map and join text columns that hold a normalized value, such as lower(email)", source, target)
+	case source.ignoresPaddingOf(target):
+		return errors.New("SQL joins a char(n) value to varchar keys with any number of trailing spaces, and no key " +
+			"finds them all; give both columns one type, or apply string() to join only the key without trailing spaces")
 	case target.isText():
 	case target.scale == variableScale:
 		return fmt.Errorf("the joined key holds a %s, which has several spellings, such as 7.5 and 7.50; "+

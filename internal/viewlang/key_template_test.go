@@ -49,3 +49,17 @@ func TestDefaultOfPaddedColumnKeepsItsSpellingInKey(t *testing.T) {
 		}
 	}
 }
+
+func TestPaddedValueCannotJoinVarcharKey(t *testing.T) {
+	fields := []string{"code character(3)", "name character varying"}
+	varcharTable := buildSchema("u:<character varying>")
+	inputs := map[string]*Schema{"t": buildSchema("t:<character(3)>", fields...), "u": varcharTable}
+	for _, placeholder := range []string{"id", "row.code", "row.code ?? 'XX'"} {
+		_, _, mistake := compileView(t, "from: t:<id>\nkey: v:x\njoin: {j: \"u:<"+placeholder+">\"}", inputs)
+		require.Contains(t, mistake, "apply string()", placeholder)
+	}
+	input, row := buildSchema("t:<integer>", fields...), `{"code":"DE ","name":"DE  "}`
+	require.Equal(t, "u:DE", renderJoinedKey(t, input, varcharTable, "string(row.code)", row))
+	require.Equal(t, "u:DE", renderJoinedKey(t, input, buildSchema("u:<text>"), "row.code", row))
+	require.Equal(t, "u:DE ", renderJoinedKey(t, input, buildSchema("u:<character(3)>"), "row.name", row))
+}
