@@ -81,7 +81,7 @@ func (t *Table) countUsedPages() int {
 }
 
 func (t *Table) countAllowedPages() int {
-	return (t.maxBytes - len(t.index.Load().memory.bytes)) / t.pageBytes
+	return (t.maxBytes - len(t.index.Load().memory.Bytes)) / t.pageBytes
 }
 
 func (t *Table) hasSpace(queue *pageQueue, recordBytes int) bool {
@@ -99,6 +99,7 @@ func (t *Table) reserveBytes(queue *pageQueue, recordBytes int) bool {
 			return false
 		}
 		t.evictPage()
+		t.shrinkSparseIndex()
 	}
 	return true
 }
@@ -133,18 +134,18 @@ func (t *Table) allocatePage() (start int) {
 	return start
 }
 
-// releaseExcessPages returns the free pages that a larger index has displaced.
+// releaseExcessPages returns the free pages that a larger index or a lower limit has displaced.
 func (t *Table) releaseExcessPages() {
 	for len(t.freePages) > 0 && t.countUsedPages()+len(t.freePages) > t.countAllowedPages() {
 		start := t.freePages[len(t.freePages)-1]
 		t.freePages, t.releasedPages = t.freePages[:len(t.freePages)-1], append(t.releasedPages, start)
-		t.memory.releaseRange(start, start+t.pageBytes)
+		t.memory.ReleaseRange(start, start+t.pageBytes)
 	}
 	t.updateResidentBytes()
 }
 
 func (t *Table) updateResidentBytes() {
-	t.residentBytes.Store(int64(t.unusedOffset - len(t.releasedPages)*t.pageBytes + len(t.index.Load().memory.bytes)))
+	t.residentBytes.Store(int64(t.unusedOffset - len(t.releasedPages)*t.pageBytes + len(t.index.Load().memory.Bytes)))
 }
 
 // evictPage frees the oldest page of one queue. Its records that were read move to the main queue,
@@ -177,7 +178,7 @@ func (t *Table) evictRecord(hash uint64, offset int, isInSmallQueue bool) {
 	current, tag := t.index.Load(), t.computeTag(hash)
 	position := current.findRecordSlot(tag, offset)
 	slot := current.slots[position].Load()
-	if slot&frequencyMask == 0 {
+	if slot&frequencyMask == 0 || t.IsObsolete != nil && t.IsObsolete(t.getKey(offset)) {
 		if isInSmallQueue {
 			ghost, fingerprint := current.getGhost(hash)
 			*ghost = fingerprint

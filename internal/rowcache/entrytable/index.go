@@ -1,6 +1,10 @@
 package entrytable
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/betterfield/freshpath/internal/rowcache/offheap"
+)
 
 // A slot holds, from the top: a tag, a frequency, and a record's offset in units of recordAlignment.
 // The slot's home position is proportional to its tag, so the index grows without reading a record.
@@ -30,7 +34,7 @@ func replaceOffset(slot uint64, offset int) uint64 {
 
 // index is a linear-probing hash table of slots. A reader that races with a removal can miss a key.
 type index struct {
-	memory *mapping
+	memory *offheap.Mapping
 	slots  []atomic.Uint64
 	// ghosts are fingerprints of keys that recently left the small queue. A later one overwrites an
 	// earlier one, which approximates S3-FIFO's ghost queue without any order.
@@ -38,14 +42,14 @@ type index struct {
 }
 
 func newIndex(slotCount int) (*index, error) {
-	memory, err := newMapping(slotCount*indexBytesPerSlot, 0)
+	memory, err := offheap.NewMapping(slotCount*indexBytesPerSlot, 0)
 	if err != nil {
 		return nil, err
 	}
 	return &index{
 		memory: memory,
-		slots:  getArray[atomic.Uint64](memory, 0, slotCount),
-		ghosts: getArray[uint16](memory, slotCount*slotBytes, slotCount/2),
+		slots:  offheap.GetArray[atomic.Uint64](memory, 0, slotCount),
+		ghosts: offheap.GetArray[uint16](memory, slotCount*slotBytes, slotCount/2),
 	}, nil
 }
 
@@ -107,24 +111,24 @@ func (x *index) removeSlot(gap int) {
 	}
 }
 
-// buildLargerIndex returns a copy with slotCount slots. Both are scanned almost sequentially.
-func (x *index) buildLargerIndex(slotCount int) (*index, error) {
-	larger, err := newIndex(slotCount)
+// buildResizedIndex returns a copy with slotCount slots. Both are scanned almost sequentially.
+func (x *index) buildResizedIndex(slotCount int) (*index, error) {
+	resized, err := newIndex(slotCount)
 	if err != nil {
 		return nil, err
 	}
 	// No reader has the new index yet, so it takes plain stores.
-	slots := getArray[uint64](larger.memory, 0, len(larger.slots))
+	slots := offheap.GetArray[uint64](resized.memory, 0, len(resized.slots))
 	for i := range x.slots {
 		if slot := x.slots[i].Load(); slot != 0 {
-			position := larger.getHome(slot >> tagShift)
+			position := resized.getHome(slot >> tagShift)
 			for slots[position] != 0 {
-				position = larger.getNext(position)
+				position = resized.getNext(position)
 			}
 			slots[position] = slot
 		}
 	}
-	return larger, nil
+	return resized, nil
 }
 
 func (x *index) getGhost(hash uint64) (ghost *uint16, fingerprint uint16) {

@@ -30,7 +30,7 @@ func (t *Table) GetAt(cursor uint64, key []byte, entry *Entry, copyValue func([]
 		}
 		// An index that is replaced after this load is still right for every stripe that has not changed.
 		current := t.index.Load()
-		position := int(uint32(cursor)) // An index never shrinks.
+		position := min(int(uint32(cursor)), len(current.slots)-1)
 		slot := current.slots[position].Load()
 		if slot>>tagShift != tag || !t.decodeRecord(getOffset(slot), key, entry) {
 			if position, slot = t.findEntry(current, tag, key, entry); slot == 0 {

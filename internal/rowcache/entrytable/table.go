@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/rowcache/offheap"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 	// A page is at most 1/minPageCount of the limit. A record that exceeds a page is not stored.
 	minPageCount = 128
 	minPageBytes = 4 << 10
-	maxPageBytes = hugePageBytes
+	maxPageBytes = offheap.HugePageBytes
 	// smallPageBytes of records do not use huge pages, so that a nearly empty table stays small.
 	smallPageBytes = 4 << 20
 
@@ -32,7 +33,10 @@ func ComputeHash(key []byte) uint64 { return change.ComputeKeyHash(key) }
 // Table maps keys to entries. Get, GetAt, Locate, Prefetch, PinValue, UnpinValue and GetStatistics are safe at any time. The caller
 // serializes all other methods.
 type Table struct {
-	memory    *mapping
+	// IsObsolete, unless it is nil, selects the keys that eviction removes however often they have been read.
+	IsObsolete func(key []byte) bool
+
+	memory    *offheap.Mapping
 	records   []byte
 	pageBytes int
 	// multiplier is random, so that a client cannot choose keys with adjacent home positions.
@@ -47,6 +51,8 @@ type Table struct {
 	// The fields below change with every write, so they do not share a cache line with those above.
 	_        [2 * cacheLineBytes]byte
 	maxBytes int
+	// hasShrunk says that SetLimit has lowered maxBytes.
+	hasShrunk bool
 	pageAllocator
 	entryCount, residentBytes, evictionCount atomic.Int64
 }
@@ -65,10 +71,10 @@ func New(maxBytes int64) (*Table, error) {
 		return nil, err
 	}
 	t.index.Store(firstIndex)
-	if t.memory, err = newMapping(t.maxBytes+headerBytes+maxReadBytes, smallPageBytes); err != nil {
+	if t.memory, err = offheap.NewMapping(t.maxBytes+headerBytes+maxReadBytes, smallPageBytes); err != nil {
 		return nil, err
 	}
-	t.records = t.memory.bytes
+	t.records = t.memory.Bytes
 	t.pinCounts = make([]atomic.Int32, len(t.records)/t.pageBytes+1)
 	t.main.flags = flagMainQueue
 	t.meanRecordBytes.Store(int64(t.pageBytes))
@@ -85,8 +91,8 @@ func (t *Table) Close() {
 	}
 	t.isClosed = true
 	current := t.index.Load()
-	current.memory.releaseRange(0, len(current.memory.bytes))
-	t.memory.releaseRange(0, len(t.records))
+	current.memory.ReleaseRange(0, len(current.memory.Bytes))
+	t.memory.ReleaseRange(0, len(t.records))
 }
 
 // GetStatistics returns the current Statistics.
@@ -178,13 +184,9 @@ func (t *Table) reserveSlot() bool {
 	}
 	// A larger index pays only if the remaining memory holds more records than there are now.
 	slotCount := min(len(current.slots)*3/2, maxSlotCount)
-	if slotCount > len(current.slots) && (t.countUsedPages()+sparePageCount+1)*t.pageBytes+slotCount*indexBytesPerSlot <= t.maxBytes {
-		if larger, err := current.buildLargerIndex(slotCount); err == nil {
-			t.index.Store(larger)
-			current.memory.releaseRange(0, len(current.memory.bytes))
-			t.releaseExcessPages()
-			return true
-		}
+	requiredBytes := (t.countUsedPages()+sparePageCount+1)*t.pageBytes + slotCount*indexBytesPerSlot
+	if slotCount > len(current.slots) && requiredBytes <= t.maxBytes && t.resizeIndex(slotCount) {
+		return true
 	}
 	t.evictPage()
 	return t.entryCount.Load() < maxEntryCount

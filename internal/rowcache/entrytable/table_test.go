@@ -37,7 +37,12 @@ func TestTableMatchesModel(t *testing.T) {
 	for seed := range uint64(6) {
 		maxBytes, maxValueBytes := int64(MinBytes)<<(seed%3*2), []int{16, 5000}[seed%2]
 		table, random, latest := newTable(t, maxBytes), rand.New(rand.NewPCG(seed, 0)), map[int]Entry{}
+		limit := maxBytes
 		for step := range 40_000 {
+			if step > 20_000 && step%2000 == 1000 {
+				limit = max(maxBytes>>random.IntN(6), int64(table.GetMinLimit()))
+				table.SetLimit(int(limit))
+			}
 			number := random.IntN(1 + random.IntN(20_000))
 			if actual, isFound := getEntry(table, number); isFound {
 				require.Equal(t, latest[number], actual, "seed=%d", seed)
@@ -51,7 +56,7 @@ func TestTableMatchesModel(t *testing.T) {
 			}
 			latest[number] = entry
 			isStored := putEntry(table, number, entry)
-			if table.Peek(ComputeHash(formatKey(number)), formatKey(number), &entry) != isStored || table.GetStatistics().ResidentBytes > maxBytes {
+			if table.Peek(ComputeHash(formatKey(number)), formatKey(number), &entry) != isStored || table.GetStatistics().ResidentBytes > limit {
 				t.Fatalf("seed=%d step=%d stored=%t statistics=%+v", seed, step, isStored, table.GetStatistics())
 			}
 		}
@@ -95,6 +100,9 @@ func TestConcurrentReadersSeeWholeEntries(t *testing.T) {
 		number := rand.IntN(1 + rand.IntN(1+rand.IntN(keyCount)))
 		putEntry(table, number, Entry{Value: buildValue(number, version), ValidFrom: version})
 		versions[number].Store(uint64(version))
+		if version%5000 == 0 {
+			table.SetLimit(rand.IntN(2 * MinBytes))
+		}
 	}
 	isDone.Store(true)
 	readers.Wait()

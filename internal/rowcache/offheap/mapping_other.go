@@ -1,5 +1,5 @@
 //go:build !linux
 
-package entrytable
+package offheap
 
 func adviseHugePages([]byte, bool) {}

@@ -1,4 +1,4 @@
-package entrytable
+package offheap
 
 import "golang.org/x/sys/unix"
 
