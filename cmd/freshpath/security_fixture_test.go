@@ -136,6 +136,14 @@ type httpReply struct {
 // sendRequest sends line, which is "METHOD target", with alternating header names and values.
 func sendRequest(t *testing.T, access security.Access, address, line, body string, headers ...string) httpReply {
 	t.Helper()
+	reply, err := trySendRequest(t, access, address, line, body, headers...)
+	require.NoError(t, err)
+	return reply
+}
+
+// trySendRequest is sendRequest for a connection that may fail.
+func trySendRequest(t *testing.T, access security.Access, address, line, body string, headers ...string) (httpReply, error) {
+	t.Helper()
 	method, target, _ := strings.Cut(line, " ")
 	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+address+target, strings.NewReader(body))
 	require.NoError(t, err)
@@ -144,11 +152,12 @@ func sendRequest(t *testing.T, access security.Access, address, line, body strin
 	}
 	request.Host = request.Header.Get("Host")
 	response, err := access.WrapTransport(&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	require.NoError(t, err)
+	if err != nil {
+		return httpReply{}, err
+	}
 	defer func() { _ = response.Body.Close() }()
 	content, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	return httpReply{response.StatusCode, response.Header, string(content)}
+	return httpReply{response.StatusCode, response.Header, string(content)}, err
 }
 
 // retryUntilSuccess repeats a request that a busy machine may refuse as stale or unavailable.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -121,8 +122,16 @@ func TestRevocationIsPendingUntilACutOffCacheIsFenced(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, reply.statusCode, "%s: %s", line, reply.body)
 	}
 	c.requireSuccess("fault heal")
+	hasReset := false
 	poller.WaitUntil(t, "the cache refused the token", func() bool {
-		reply := callCache(readLine)
+		reply, err := trySendRequest(t, leaked, c.cache.HTTPAddress, readLine, "")
+		// The arrival of the revocation resets the token's connections. The next request must be refused for it.
+		if errors.Is(err, syscall.ECONNRESET) && !hasReset {
+			hasReset = true
+			return false
+		}
+		require.NoError(t, err)
+		require.False(t, hasReset && reply.statusCode != http.StatusUnauthorized, reply.body)
 		require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusUnauthorized}, reply.statusCode, reply.body)
 		return reply.statusCode == http.StatusUnauthorized
 	})
