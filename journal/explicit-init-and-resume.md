@@ -21,7 +21,9 @@ and a copy from before a growth. Only the operator knows which it is. The analys
 - **Standalone is irrevocable,** because a disk from before its end would still start alone. The other direction is safe, so `resume --standalone` gives existing sole members their unattended reboots back.
 - **`cluster up` confirms only its own directory.** It makes no call if a source member has joined, and fails if only the source was emptied. A small source that is to grow needs `--manual-init`.
   A flag such as `--growable` that still made the calls would have kept the bug for exactly the sources that grow. The directory stores the flag: at first it did not, and a later start without it resumed a copy from before a growth.
-  A directory of cd0fa5f stays growable, and an old copy of it that has never run with the flag is confirmed by `cluster up`.
+  Two holes were left at first, and each lost a write: a source that had shrunk from three members, and a directory of cd0fa5f, both stayed growable while `cluster up` resumed them.
+  Now it resumes only a source that it also makes standalone, and the directory records a start with three members. Never resuming would have made every small directory of cd0fa5f wait for an operator.
+  A copy from before the upgrade is byte for byte a directory that is being upgraded, so that one is still served.
 - **No timeout was deleted.** I expected to drop the 4 s wait for dialers. It is still the only check before a standalone member serves an old copy or an operator errs, and it bounds
   the downtime within which a sole voter cannot have recovered elsewhere. Without that bound every restart of the process would need `resume`.
   A slow `cluster restart` exceeded it. The process now passes its start time to the next executable, so a voter that has run in this very process has no downtime, as after a pause.

@@ -106,26 +106,46 @@ func (w *cancelingWriter) Write(data []byte) (int, error) {
 	return w.text.Write(data)
 }
 
+// requireWaitForResume starts the stopped cluster after a reboot of its sole member, without --manual-init.
+func (c *testCluster) requireWaitForResume() {
+	c.removeEvidence()
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	options, log := c.options, &cancelingWriter{cancel: cancel}
+	options.IsManualInit, options.Logger = false, slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	resumed, err := localcluster.Start(ctx, options)
+	if err == nil {
+		resumed.Stop()
+	}
+	require.ErrorIs(c.t, err, context.Canceled)
+	require.Contains(c.t, log.text.String(), "freshpath source resume")
+}
+
 func TestClusterUpResumesOnlyWithoutEarlierManualInit(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Options{Shape: smallShape, IsManualInit: true})
 	c.requireSuccess("set price:a 4711")
 	c.Stop()
-	c.removeEvidence()
-	c.options.IsManualInit = false
-
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	options, log := c.options, &cancelingWriter{cancel: cancel}
-	options.Logger = slog.New(slog.NewTextHandler(log, nil))
-	resumed, err := localcluster.Start(ctx, options)
-	if err == nil {
-		resumed.Stop()
-	}
-	require.ErrorIs(t, err, context.Canceled)
-	require.Contains(t, log.text.String(), "freshpath source resume")
+	c.requireWaitForResume()
 
 	// The directory of an earlier release lacks this file.
 	require.NoError(t, os.Remove(filepath.Join(c.directory, "supervisor", "origin.json")))
-	require.Contains(t, c.restartSupervisor(smallShape).requireSuccess("get price:a"), "4711")
+	c = c.restartSupervisor(smallShape)
+	require.Contains(t, c.requireSuccess("get price:a"), "4711")
+	c.requireFailure("source init", "is_standalone=true")
+}
+
+func TestClusterUpDoesNotResumeShrunkSource(t *testing.T) {
+	t.Parallel()
+	shape := smallShape
+	shape.Sources = 3
+	c := startCluster(t, localcluster.Options{Shape: shape})
+	c.waitForSuccess("topology remove source-r1-2 --force")
+	c.waitForSuccess("topology remove source-r1-1 --force")
+	poller.WaitUntil(t, "one voter remained", func() bool {
+		voters, _ := c.fetchStatus(soleMemberName).Details["voters"].([]any)
+		return len(voters) == 1
+	})
+	c.Stop()
+	c.requireWaitForResume()
 }

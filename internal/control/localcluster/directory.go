@@ -121,7 +121,7 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map) err
 		return err
 	}
 	var storedOrigin origin
-	if storedOrigin, d.origin, err = d.loadOrigin(options, previous); err != nil {
+	if storedOrigin, d.origin, err = d.loadOrigin(options, previous, placement); err != nil {
 		return err
 	}
 	if d.isReused = previous != nil; d.isReused && options.ConfigFile == "" {

@@ -15,21 +15,21 @@ import (
 )
 
 // confirmSource makes the call for which a starting member waits in state. The start of a whole cluster is the
-// operator's statement about its directory only, so a source with a joined member is left to the operator.
+// operator's statement about its directory only, so a source with a joined member is left to the operator. So is the
+// resumption of a source that can grow, because the directory could be a copy from before a growth.
 func (c *Cluster) confirmSource(ctx context.Context, member topology.Node, state recovery.State) error {
 	if state != recovery.AwaitsInit && state != recovery.AwaitsResume {
 		return nil
 	}
-	document, err := node.FetchSettings(ctx, member.HTTPAddress)
+	hasJoinedMember, err := c.hasJoinedMember(ctx, member)
 	if err != nil {
 		return err
 	}
-	hasJoinedMember := slices.ContainsFunc(members.List(document.Topology), func(listed topology.Node) bool {
-		planned, _ := c.placement.FindNode(listed.Name)
-		return planned.NodeAddress != listed.NodeAddress
-	})
-	isRestore := state == recovery.AwaitsInit && c.options.Restore != nil
-	if hasJoinedMember || c.directory.origin.IsManualInit && !isRestore {
+	isManual := c.directory.origin.canGrow()
+	if state == recovery.AwaitsInit {
+		isManual = c.directory.origin.IsManualInit && c.options.Restore == nil
+	}
+	if hasJoinedMember || isManual {
 		return c.notifyOperator(state.GetCommand() + " --address " + member.HTTPAddress)
 	}
 	if state == recovery.AwaitsResume {
@@ -42,6 +42,31 @@ func (c *Cluster) confirmSource(ctx context.Context, member topology.Node, state
 		}
 	}
 	return node.InitializeMember(ctx, member.HTTPAddress, c.buildInitRequest())
+}
+
+// hasJoinedMember reports whether the topology of member lists a source member that this directory does not hold.
+func (c *Cluster) hasJoinedMember(ctx context.Context, member topology.Node) (bool, error) {
+	document, err := node.FetchSettings(ctx, member.HTTPAddress)
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(members.List(document.Topology), func(listed topology.Node) bool {
+		planned, _ := c.placement.FindNode(listed.Name)
+		return planned.NodeAddress != listed.NodeAddress
+	}), nil
+}
+
+// makeSourceStandalone prevents the growth of a source that confirmSource would resume. Only the source of an earlier
+// release is not standalone from its initialization.
+func (c *Cluster) makeSourceStandalone(ctx context.Context) error {
+	sources := members.List(c.placement)
+	if c.directory.origin.canGrow() || !c.directory.isReused || c.options.Host != nil || c.directory.config.Postgres != nil {
+		return nil
+	}
+	if hasJoinedMember, err := c.hasJoinedMember(ctx, sources[0]); hasJoinedMember || err != nil {
+		return err
+	}
+	return node.MakeSourceStandalone(ctx, sources)
 }
 
 // notifyOperator logs command once, and lets ReadWaitingManifest find the cluster.
@@ -59,8 +84,7 @@ func (c *Cluster) notifyOperator(command string) error {
 }
 
 func (c *Cluster) buildInitRequest() node.InitRequest {
-	isSmall := len(members.List(c.placement)) <= recovery.MaxMinorityVoterCount
-	request := node.InitRequest{IsStandalone: isSmall && !c.directory.origin.IsManualInit}
+	request := node.InitRequest{IsStandalone: !c.directory.origin.canGrow()}
 	if c.options.Restore != nil {
 		request.SystemRows = c.options.Restore.SystemRows
 	}
