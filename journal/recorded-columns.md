@@ -24,7 +24,10 @@ cause, so the cache now refuses it by itself.
 
 A key is compared with its table's layout only once its answer is *absent*. A present row needs no parsing, and outdated
 columns cannot hide it. The cost is one fill for an impossible key, and a refusal instead of the error in an outage.
-Enum labels, and the text of types without a parser, are not checked.
+Enum labels in keys, and the text of types without a parser, are not checked.
+
+A view's literals are checked against enum labels by the connector alone, which blocks the view while one is missing.
+Storing the labels was not built: no evaluation needs them, and nodes of two releases would disagree on fingerprints.
 
 ## Migration
 

@@ -128,6 +128,26 @@ func TestColumnsCompareAsInSQL(t *testing.T) {
 	})
 }
 
+func TestMembershipSearchesEveryDimensionOfSQLArray(t *testing.T) {
+	input := buildSchema("t:<integer>", "grid integer[]", "days date[]", "absent integer[]", "doc jsonb")
+	const row = `{"grid":[[1,2],[3,null]],"days":[[["2027-01-09"]]],"absent":null,"doc":[[1]]}`
+	requireSelections(t, "from: t:<id>", input, "t:1", row, map[string]string{
+		`[3 in row.grid, 4 in row.grid, 3 not in row.grid, 3 in row.absent]`:   "[true,false,false,false]",
+		`'2027-1-9' in row.days && id in (row.absent ?? row.grid ?? [])`:       "true",
+		`[row.grid[0] in row.grid, 1 in row.doc, 1 in (row.absent ?? [0, 2])]`: "[true,false,false]",
+	})
+}
+
+func TestDateIsOrderedOnlyBesideJSONTextThatIsADate(t *testing.T) {
+	input := buildSchema("t:<integer>", "day date", "doc jsonb")
+	const header = "from: t:<id>\nmembers: {row: {doc: {good: any, bad: any, n: any}}}"
+	const row = `{"day":"2027-01-09","doc":{"good":"2027-1-10","bad":"soon","n":5}}`
+	requireSelections(t, header, input, "t:1", row, map[string]string{
+		`row.day < row.doc.good`: "true", `row.day < row.doc.bad`: `error: "soon" is not a date, such as`,
+		`row.day < row.doc.n`: "error: operand 5 is not a string",
+	})
+}
+
 func TestJSONMembersAreDeclared(t *testing.T) {
 	const header = "from: t:<id>\nmembers: {row: {cents: number, sku: text, gone: text, optional size: {width: number}," +
 		" items: [{n: number}], tags: [text], prices: {'*': number}, at: timestamptz, optional other: any}}"

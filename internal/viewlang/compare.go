@@ -41,7 +41,7 @@ func findComparedType(left, right *valueType) (*valueType, error) {
 		return b, b.checkLiterals(a)
 	case a.kind <= kindJSON, a.isSameType(b), a.isText() && b.isText(),
 		b.kind == kindScalar && b.scalar.IsComparableWith(a.scalar):
-		return b, nil
+		return b, b.checkEnumLabels(a)
 	default:
 		return nil, fmt.Errorf("%s cannot be compared with %s; convert one operand with string() or float()", left, right)
 	}
@@ -132,7 +132,7 @@ func (c *compiler) compileEquality(n *ast.BinaryNode) *program {
 // compileMembership compiles `in`.
 func (c *compiler) compileMembership(n *ast.BinaryNode) *program {
 	left, right := c.compileNode(n.Left), c.compileOperand(n, n.Right, typeArray|typeObject|typeNull)
-	collection := right.valueType
+	collection, callee := right.valueType, binaryOperators[n.Operator]
 	if name, isNamed := n.Left.(*ast.StringNode); isNamed && collection.path != nil && len(collection.members) > 0 {
 		c.findMemberType(n, collection, name.Value)
 	}
@@ -148,6 +148,10 @@ func (c *compiler) compileMembership(n *ast.BinaryNode) *program {
 		c.reportOperands(n, err, n.Left)
 		left = left.convert(n, convertLeft)
 		right = right.convert(n, chainConverters(unify, newElementConverter(convertElement)))
+		if !element.isContainer() {
+			// Only in a SQL array of several dimensions can such an element be an array.
+			callee = nestedMembership
+		}
 	case kindObject:
 		left = c.compileMemberName(n, n.Left)
 	default:
@@ -158,7 +162,7 @@ func (c *compiler) compileMembership(n *ast.BinaryNode) *program {
 		}
 		left = left.decode(n)
 	}
-	return newCall(n, binaryOperators[n.Operator], left, right)
+	return newCall(n, callee, left, right)
 }
 
 // checkOrder fails unless values of t have an order.
@@ -208,10 +212,14 @@ func (c *compiler) newOrderFunction(result typeSet, call exactFunction, compared
 	if c.definition.collation.isLinguistic() && compared.kind <= kindText {
 		callee.extraStepFactor = collationStepFactor
 	}
-	if compared.kind == kindBoolean {
+	switch compared.kind {
+	case kindBoolean:
 		return callee, typeBoolean | typeString
+	case kindScalar:
+		return callee, typeString
+	default:
+		return callee, typeOrdered
 	}
-	return callee, typeOrdered
 }
 
 // compileOrdering compiles <, <=, > and >=.

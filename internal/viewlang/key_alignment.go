@@ -101,7 +101,7 @@ func startWithSameLiteral(pattern, layout string) bool {
 func (a *aligner) canHoldPieces(index int, pieces []string) bool {
 	part := a.layout.parts[index]
 	if len(pieces) == 1 {
-		return part.isEncodedValue(pieces[0])
+		return part.isEncodedValue(pieces[0]) && part.canHaveLabel(part.decodeText(pieces[0]))
 	}
 	for i, piece := range pieces {
 		canEndEscape := i > 0 && piece != "" && strings.Contains("0123456789ABCDEF", piece[:1])

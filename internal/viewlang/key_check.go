@@ -105,7 +105,7 @@ func (t *valueType) getKeyPartType() *valueType {
 		return &valueType{kind: kindText, collation: t.collation}
 	}
 	part := &valueType{kind: t.kind, scalar: t.scalar, encoding: t.encoding, sqlName: t.sqlName, collation: t.collation}
-	part.unpaddedLiterals = t.unpaddedLiterals
+	part.unpaddedLiterals, part.enumLabels = t.unpaddedLiterals, t.enumLabels
 	part.isQuoted = t.kind == kindNumber || t.kind == kindBoolean
 	return part
 }
@@ -219,6 +219,7 @@ func checkJoinedTypes(source, target *valueType) error {
 		return errors.New("SQL joins a char(n) value to varchar keys with any number of trailing spaces, and no key " +
 			"finds them all; give both columns one type, or apply string() to join only the key without trailing spaces")
 	case target.isText():
+		return target.checkEnumLabels(source)
 	case target.scale == variableScale:
 		return fmt.Errorf("the joined key holds a %s, which has several spellings, such as 7.5 and 7.50; "+
 			"give the column a fixed scale, or join a view whose key has <float(PART)>", target)

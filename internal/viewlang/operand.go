@@ -104,6 +104,18 @@ func checkMembership(operands ...any) (any, error) {
 	return slices.ContainsFunc(array, func(element any) bool { return areEqual(operands[0], element) }), nil
 }
 
+// nestedMembership is `in` for every dimension of an array, as `= ANY` is in SQL.
+var nestedMembership = newFunction(typeBoolean, func(operands ...any) (any, error) {
+	return containsNested(operands[1], operands[0]), nil
+}, typeAny, typeArray|typeNull)
+
+func containsNested(collection, value any) bool {
+	array, _ := collection.([]any)
+	return slices.ContainsFunc(array, func(element any) bool {
+		return areEqual(value, element) || containsNested(element, value)
+	})
+}
+
 func formatMemberName(operand any) (string, error) {
 	switch typed := operand.(type) {
 	case string:

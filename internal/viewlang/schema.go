@@ -59,7 +59,7 @@ func NewEmbeddedSchema() *Schema { return &Schema{partType: textType, row: jsonT
 func NewTableSchema(table Table) *Schema {
 	var parts []*valueType
 	for i, column := range table.KeyColumns {
-		part := column.buildTextType()
+		part := table.buildTextType(column)
 		part.partName, part.keyColumn = column.Name, strconv.Quote(table.From)+column.Name
 		if escape := keyformat.FindMappingFormat(table.KeyLiterals, i); part.canContain(byte(escape)) {
 			part.escape = escape
@@ -68,25 +68,25 @@ func NewTableSchema(table Table) *Schema {
 	}
 	schema := &Schema{key: newKeyLayout(table.KeyLiterals, parts), partType: textType}
 	if table.IsSingleValue {
-		schema.row = table.ValueColumns[0].buildRowType()
+		schema.row = table.buildRowType(table.ValueColumns[0])
 		return schema
 	}
 	fields := map[string]*valueType{}
 	for _, column := range table.ValueColumns {
-		fields[column.Name], _ = column.buildFieldType()
+		fields[column.Name], _ = table.buildFieldType(column)
 	}
 	schema.row = newObjectType(fields)
 	return schema
 }
 
 // buildFieldType returns the type of the column's JSON, and the encoding.scale of its text.
-func (c Column) buildFieldType() (_ *valueType, scale int) {
+func (table Table) buildFieldType(c Column) (_ *valueType, scale int) {
 	name, isArray := strings.CutSuffix(typeModifier.ReplaceAllString(c.Type, ""), "[]")
 	t := &valueType{kind: kindOpaque}
 	if known := sqlTypes[name]; known != nil {
 		t = known.clone()
 	}
-	t.sqlName, t.collation = name, c.Collation
+	t.sqlName, t.collation, t.enumLabels = name, c.Collation, table.EnumLabels[c.Name]
 	if c.IsNondeterministic && t.kind == kindText {
 		t.kind = kindInexactText
 	}
@@ -107,8 +107,8 @@ func (c Column) buildFieldType() (_ *valueType, scale int) {
 }
 
 // buildTextType returns the type of PostgreSQL's text of the column.
-func (c Column) buildTextType() *valueType {
-	t, scale := c.buildFieldType()
+func (table Table) buildTextType(c Column) *valueType {
+	t, scale := table.buildFieldType(c)
 	if t.isContainer() {
 		return &valueType{kind: kindOpaque, sqlName: c.Type}
 	}
@@ -118,12 +118,12 @@ func (c Column) buildTextType() *valueType {
 }
 
 // buildRowType returns the type of the column as a whole row, which is PostgreSQL's text for all but arrays and bytea.
-func (c Column) buildRowType() *valueType {
-	field, _ := c.buildFieldType()
+func (table Table) buildRowType(c Column) *valueType {
+	field, _ := table.buildFieldType(c)
 	if field.kind == kindNumber || field.isContainer() && c.Type != "hstore" {
 		return field
 	}
-	t := c.buildTextType()
+	t := table.buildTextType(c)
 	if t.isWholeText = t.scalar == 0; c.Type == byteaName {
 		t.kind = kindText
 	}

@@ -25,4 +25,7 @@ type Table struct {
 	// ValueColumns are the fields of a row or, if IsSingleValue, the one column that is the whole row.
 	ValueColumns  []Column
 	IsSingleValue bool
+	// EnumLabels holds the labels of each enum column, by its name. No evaluation depends on them, so they are not
+	// stored. Without them, every literal is accepted as a label.
+	EnumLabels map[string][]string `json:"-"`
 }

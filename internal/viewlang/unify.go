@@ -22,7 +22,7 @@ func unifyTypes(types ...*valueType) (*valueType, []converter) {
 			if common.keyColumn, common.collation = "", cmp.Or(common.collation, t.collation); t.kind == kindLiteral {
 				converters[i] = newStringConverter(anchor.encodeLiteral)
 			}
-			if anchor.paddedLength > 0 {
+			if common.enumLabels = mergeEnumLabels(common, t); anchor.paddedLength > 0 {
 				literals := slices.Concat(common.unpaddedLiterals, t.unpaddedLiterals, t.literals)
 				common.unpaddedLiterals = slices.Compact(slices.Sorted(slices.Values(literals)))
 			}
@@ -102,6 +102,7 @@ func mergeTypes(a, b *valueType) *valueType {
 	a, b = sortByKind(a, b)
 	merged := &valueType{
 		kind: b.kind, scalar: b.scalar, sqlName: cmp.Or(b.sqlName, a.sqlName), collation: cmp.Or(b.collation, a.collation),
+		enumLabels: mergeEnumLabels(b, a),
 	}
 	switch {
 	case a.kind == kindNull:

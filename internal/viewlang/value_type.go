@@ -66,6 +66,8 @@ type valueType struct {
 	isSQLElement bool
 	// literals holds the string literals that the value can be.
 	literals []string
+	// enumLabels holds every text that an enum can be, in ascending order, or is nil if that is not known.
+	enumLabels []string
 	// unpaddedLiterals holds the literals that a char(n) can be. In a key, a value that equals one has its spelling.
 	unpaddedLiterals []string
 	// span is set for a placeholder that covers more of a key than one part.

@@ -116,6 +116,27 @@ func TestViewsFollowTheTypesOfTheirColumns(t *testing.T) {
 	c.requireValue("lowest:{1}", `{"size":9}`)
 }
 
+func TestViewIsRefusedWhileItsEnumLabelDoesNotExist(t *testing.T) {
+	t.Parallel()
+	c := startTypedCluster(t)
+	c.server.Execute("CREATE TYPE size AS ENUM ('9', '10')", "ALTER TABLE prices ALTER size TYPE size USING size::size")
+	c.requireValue("is_nine:{1}:1", "true")
+	misspelled := strings.NewReplacer("'9'", "'99'", "min(row.size)", "count()").Replace(typedConfig)
+	output, exitCode := c.runCommand("config", "apply", testcluster.WriteFile(t, "shop.yaml", misspelled))
+	require.NotZero(t, exitCode)
+	require.Contains(t, output, `"99" is not a label of the enum`)
+
+	c.server.Execute("ALTER TYPE size RENAME VALUE '9' TO 'nine'")
+	c.requireValue("listing:{1}:1", `"nine"`)
+	_, err := c.client.NewSession().Get(t.Context(), "is_nine:{1}:1")
+	require.ErrorContains(t, err, "enum labels")
+	output, _ = c.runCommand("status")
+	require.Contains(t, output, `"9" is not a label of the enum`)
+
+	c.server.Execute("ALTER TYPE size ADD VALUE '9'")
+	c.requireValue("is_nine:{1}:1", "false")
+}
+
 func TestNewTypesAreNotAppliedToRowsFromBeforeTheirDDL(t *testing.T) {
 	t.Parallel()
 	c := startTypedCluster(t)

@@ -3,6 +3,7 @@ package catalog
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -43,7 +44,8 @@ type ViewCheck struct {
 	Config *config.Config
 	// Recorded is the Typing of the inspected configuration.
 	Recorded config.Typing
-	// IsViewBlocked says, for the fingerprint of each inspected view, whether it has another one in Config.
+	// IsViewBlocked says, for the fingerprint of each inspected view, whether it has another one in Config, or depends
+	// on an enum label that does not exist.
 	IsViewBlocked map[string]bool
 	// NeedsRecording says that the settings must take Config.Typing, because a view or a key depends on a difference.
 	// A column that nothing reads by name is no such difference.
@@ -82,6 +84,50 @@ func (c *Catalog) checkViews(cfg *config.Config, relations []*relation) {
 			c.addFinding(Finding{Problem: mistake.Error(), Table: table.Name, ConcernsView: true})
 		}
 	}
+	c.checkEnumLabels(relations)
+}
+
+// checkEnumLabels blocks each view of c.Config with a literal that is no label of its enum, and the views above it.
+// A view that was written for a release without types gets only a warning, because that release served it.
+func (c *Catalog) checkEnumLabels(relations []*relation) {
+	typing := c.Config.Typing
+	typing.Tables = maps.Clone(typing.Tables)
+	for i, mapping := range c.Config.Postgres.Tables {
+		if table, isRecorded := typing.Tables[mapping.GetName()]; isRecorded && relations[i] != nil {
+			table.EnumLabels = listEnumLabels(&relations[i].Members[0])
+			typing.Tables[mapping.GetName()] = table
+		}
+	}
+	for i, table := range c.Config.Recompile(typing).Tables {
+		served := c.Config.Tables[i].View
+		if served == nil || served.Refusal != "" {
+			continue
+		}
+		for _, mistake := range table.View.Mistakes {
+			c.addFinding(Finding{Problem: mistake.Error(), Table: table.Name, ConcernsView: true, IsWarning: served.IsUntyped})
+		}
+		if hasTypedMistake(table.View) {
+			c.IsViewBlocked[served.Fingerprint], c.ViewProblems[table.Name] = true, table.View.Refusal
+		}
+	}
+}
+
+// hasTypedMistake reports whether view or one below it has a mistake, and is not migrated.
+func hasTypedMistake(view *config.View) bool {
+	return len(view.Mistakes) > 0 && !view.IsUntyped || slices.ContainsFunc(view.InputViews, hasTypedMistake)
+}
+
+// listEnumLabels returns viewlang.Table.EnumLabels, or nil if table has no enum column.
+func listEnumLabels(table *member) (labels map[string][]string) {
+	for _, a := range table.Attributes {
+		if strings.TrimSuffix(describeType(a.Types), "[]") == "enum" {
+			if labels == nil {
+				labels = map[string][]string{}
+			}
+			labels[a.Name] = slices.Sorted(maps.Keys(a.Types[len(a.Types)-1].Labels))
+		}
+	}
+	return labels
 }
 
 // ListMigrationFindings returns a warning for each of config.Config.ListMigrations.
