@@ -64,6 +64,8 @@ type Environment struct {
 	// AwaitsSettings says that Config and Topology come from the node's own files, which can be old
 	// copies, or lack a change of which it has been told. It is cleared after they have been brought up to date from the cluster.
 	AwaitsSettings atomic.Bool
+	// IsCutOff says that a cache is past its tightest budget while other caches may not be. Its health checks then fail.
+	IsCutOff atomic.Bool
 	// Settings is nil where Config and Topology come from no cluster; see GetSettings.
 	Settings atomic.Pointer[Settings]
 	// SettingsVersion is stored after Config and Guard have its settings. The node uses no watermark of a later one.

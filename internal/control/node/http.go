@@ -66,7 +66,9 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 		writeText(response, http.StatusOK, "ok")
 	})
 	routes.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		if status := n.getStatus(); status.IsReady {
+		if status := n.getStatus(); status.IsReady && status.IsCutOff {
+			writeText(response, http.StatusServiceUnavailable, "not ready: this cache is stale, and others may not be")
+		} else if status.IsReady {
 			writeText(response, http.StatusOK, "ready")
 		} else if n.env.Guard != nil {
 			// This route needs no credential, and the cause names other hosts.

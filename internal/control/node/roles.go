@@ -7,6 +7,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/frontend/clientapi"
+	"github.com/betterfield/freshpath/internal/frontend/httpapi"
 	"github.com/betterfield/freshpath/internal/frontend/resp"
 	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -71,7 +72,7 @@ func (n *node) startFrontEnds(reader *cache.Cache) error {
 	n.forwarder.Store(forwarder)
 	forwarder.GetStreamAge = reader.GetBaseAge
 	n.tasks.Go(func() error { return forwarder.Run(n.ctx) })
-	detector := liveness.New(n.env, reader.GetBaseAge)
+	detector := liveness.New(n.env, reader)
 	n.startTask(detector.Run)
 	requests := service.New(n.env, reader, forwarder)
 	server := resp.NewServer(requests, detector.Assignments, clientapi.NewServer(requests).ServeAfterMagicByte)
@@ -80,7 +81,11 @@ func (n *node) startFrontEnds(reader *cache.Cache) error {
 	if err != nil {
 		return err
 	}
-	n.startTask(func(ctx context.Context) { server.Serve(ctx, listener) })
-	n.cacheHTTP.EnableKeyRoutes(requests)
+	n.startTask(func(ctx context.Context) {
+		// Connections wait in the listener's queue meanwhile.
+		reader.WaitForSettings(ctx, httpapi.StartTimeout)
+		n.cacheHTTP.EnableKeyRoutes(requests)
+		server.Serve(ctx, listener)
+	})
 	return nil
 }

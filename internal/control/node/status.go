@@ -37,6 +37,8 @@ type Status struct {
 	UnservedIndex uint64 `json:"unserved_index,omitempty"`
 	// IsStoreClosed is environment.Status.IsStoreClosed.
 	IsStoreClosed bool `json:"is_store_closed,omitempty"`
+	// IsCutOff is environment.Environment.IsCutOff.
+	IsCutOff bool `json:"is_cut_off,omitempty"`
 	// AwaitsRestore says that only an unfinished restore keeps a cache from being ready.
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
 	// AgeMilliseconds is nil while the age is unknown.
@@ -136,6 +138,7 @@ func (n *node) getStatus() Status {
 		ClusterVersion: n.env.Endpoint.ClusterVersion.GetActive(), SupportedClusterVersions: n.options.ClusterVersions,
 		WallTime: n.env.Clock.ReadWallTime().UTC(), UptimeSeconds: int64(time.Since(n.startedAt).Seconds()),
 	}
+	status.IsCutOff = n.env.IsCutOff.Load()
 	if self.Role == topology.RoleCache && status.IsReady && n.env.Config.Load().Restore.IsRunning {
 		status.IsReady, status.AwaitsRestore = false, true
 		status.Details = map[string]any{"waiting_for": config.RestoringReason}

@@ -49,10 +49,16 @@ func (c *connection) serveRequest() error {
 		c.writeFailure(http.StatusServiceUnavailable, shedBody)
 		return nil
 	}
+	a := c.server.keyRoutes.Load()
+	if a == nil {
+		// The wait precedes the authentication, because the credentials can change during it.
+		c.flushOutput()
+		a = c.server.waitForKeyRoutes(c.ctx)
+	}
 	if err := c.authenticateRequest(isRead); err != nil {
 		return err
 	}
-	switch a := c.server.keyRoutes.Load(); {
+	switch {
 	case a == nil && isRead:
 		return service.NewRefusal(lookup.CodeUnavailable, StartingReason)
 	case a == nil:

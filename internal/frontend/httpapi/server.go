@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,6 +13,7 @@ import (
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -27,13 +27,17 @@ const (
 	maxHeaderBytes = 64 << 10
 )
 
+// StartTimeout is how long a request waits for a cache that is starting. With a read, that stays below
+// service.RequestTimeout.
+const StartTimeout = 750 * time.Millisecond
+
 // Server is the HTTP server of a cache. fasthttp parses the requests. The replies are written here,
 // because each has an expiry (journal/http-speed.md).
 type Server struct {
 	env         *environment.Environment
 	otherRoutes http.Handler
 	// keyRoutes is nil while the node starts.
-	keyRoutes      atomic.Pointer[api]
+	keyRoutes      *watch.Value[*api]
 	createdAt      clock.Time
 	maxConnections int
 
@@ -46,6 +50,7 @@ func NewServer(env *environment.Environment, otherRoutes http.Handler) *Server {
 	factory := promauto.With(env.Metrics)
 	return &Server{
 		env: env, otherRoutes: env.Guard.WrapHandler(otherRoutes), createdAt: env.Clock.Now(), maxConnections: descriptors.ReadBudget(true).HTTPConnections,
+		keyRoutes: watch.NewValue[*api](nil),
 		shedRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "freshpath_http_shed_requests_total", Help: "Pipelined HTTP reads refused without a lookup, because the node was overloaded.",
 		}),
@@ -60,6 +65,19 @@ func (s *Server) EnableKeyRoutes(requests *service.Service) {
 	s.keyRoutes.Store(&api{env: s.env, service: requests, keyCounters: requests.NewKeyCounters(prometheus.CounterOpts{
 		Name: "freshpath_http_keys_total", Help: "Keys read over HTTP, by the status of their reply.",
 	})})
+}
+
+// waitForKeyRoutes returns nil if the node is still starting after StartTimeout.
+func (s *Server) waitForKeyRoutes(ctx context.Context) *api {
+	routes, enabled := s.keyRoutes.Watch()
+	if routes == nil {
+		select {
+		case <-enabled:
+		case <-time.After(StartTimeout):
+		case <-ctx.Done():
+		}
+	}
+	return s.keyRoutes.Load()
 }
 
 // Serve accepts connections until ctx ends, and returns after they are closed. listener must have been

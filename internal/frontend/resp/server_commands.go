@@ -10,13 +10,18 @@ import (
 
 func executeInfo(c *connection, arguments [][]byte) error {
 	s := c.server
+	role := "role:master"
+	if s.env.IsCutOff.Load() {
+		// The usual check of a load balancer expects role:master. PING still succeeds, for clients with no other address.
+		role = "role:slave\r\nmaster_link_status:down"
+	}
 	sections := []struct{ name, fields string }{
 		{"Server", fmt.Sprintf("redis_version:%s\r\nserver_name:freshpath\r\nredis_mode:cluster\r\nrun_id:%s\r\nuptime_in_seconds:%d\r\nnode_name:%s\r\navailability_zone:%s",
 			redisVersion, computeNodeID(s.env.Self.Name), int(s.env.Clock.Now().Sub(s.startedAt).Seconds()), s.env.Self.Name, s.env.Self.Region)},
 		{"Clients", fmt.Sprintf("connected_clients:%d\r\nmaxclients:%d", s.connections.CountConnections(), s.connections.GetMaxCount())},
 		{"Memory", fmt.Sprintf("maxmemory:%d", s.env.Config.Load().Cache.MaxMemory)},
 		{"Persistence", "loading:0"},
-		{"Replication", "role:master\r\nconnected_slaves:0"},
+		{"Replication", role + "\r\nconnected_slaves:0"},
 		{"Cluster", "cluster_enabled:1"},
 	}
 	var texts []string

@@ -19,6 +19,8 @@ type RequestHeader struct {
 	RequiresFresh bool
 	// IsForwarded says that another cache sent the batch, so it must not be forwarded again.
 	IsForwarded bool
+	// IsDelegated says that a cache whose stream lags sent the batch, so it must not be delegated again.
+	IsDelegated bool
 	// Definition, in a read from a view builder, is the fingerprint that the keys' view must have there.
 	Definition string
 	// Lineage, in a fill, is the freshness.Lineage.EncodeRange of the cache's window.
@@ -53,6 +55,7 @@ const (
 	flagPinned
 	flagLowPriority
 	flagSharedFill
+	flagDelegated
 )
 
 // The optional fields of a request.
@@ -76,7 +79,7 @@ func (h *RequestHeader) appendHeader(buffer []byte, keyCount int) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.Timeout), h.Scope)
 	flags := selectFlag(h.RequiresFresh, flagRequiresFresh) | selectFlag(h.IsForwarded, flagForwarded) |
 		selectFlag(h.IsPinned, flagPinned) | selectFlag(h.HasLowPriority, flagLowPriority) |
-		selectFlag(h.IsSharedFill, flagSharedFill)
+		selectFlag(h.IsSharedFill, flagSharedFill) | selectFlag(h.IsDelegated, flagDelegated)
 	buffer = codec.AppendUint(buffer, flags)
 	buffer = codec.AppendBytesField(buffer, tagDefinition, h.Definition)
 	buffer = codec.AppendBytesField(buffer, tagLineage, h.Lineage)
@@ -93,7 +96,7 @@ func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount i
 	flags := decoder.ReadUint()
 	header.RequiresFresh, header.IsForwarded = flags&flagRequiresFresh != 0, flags&flagForwarded != 0
 	header.IsPinned, header.HasLowPriority = flags&flagPinned != 0, flags&flagLowPriority != 0
-	header.IsSharedFill = flags&flagSharedFill != 0
+	header.IsSharedFill, header.IsDelegated = flags&flagSharedFill != 0, flags&flagDelegated != 0
 	if fields := decoder.ReadFields(); fields != nil {
 		header.Definition, header.Lineage = fields.GetString(tagDefinition), fields.GetString(tagLineage)
 		header.InputsOf = fields.GetString(tagInputsOf)

@@ -10,6 +10,7 @@
 //   - A killed cache is omitted without a timeout (TestKilledCacheIsOmittedAtOnce).
 //   - A stale cache is omitted only beside a fresh one of its shard (TestStaleCacheIsOmittedOnlyBesideFreshOne).
 //   - A cache that may be cut off does not draw clients to itself (TestIsolatedCacheKeepsAdvertisingOthers).
+//   - A cache counts as cut off beside others that may serve, and never for a source outage (TestCutOffCache).
 package liveness
 
 import (
@@ -62,13 +63,21 @@ type cacheState struct {
 	isRefusing bool
 }
 
+// Cache is the state of the Detector's own node.
+type Cache interface {
+	// GetBaseAge returns the age of the stream of the base tables.
+	GetBaseAge() time.Duration
+	// IsIsolated reports whether the cache reaches none of its replicas, and no cache of its slots in any region.
+	IsIsolated() bool
+}
+
 // Detector follows the caches of its node's region.
 type Detector struct {
 	// Assignments are those of the region, without the dead and the stale caches.
 	Assignments *watch.Value[[]topology.Assignment]
 
-	env    *environment.Environment
-	getAge func() time.Duration
+	env   *environment.Environment
+	cache Cache
 	// lastExited is the name of the cache whose exit was reported last.
 	lastExited *watch.Value[string]
 
@@ -77,9 +86,10 @@ type Detector struct {
 	states map[uint64]*cacheState
 }
 
-// New registers the service of a cache, the age of whose base stream getAge returns.
-func New(env *environment.Environment, getAge func() time.Duration) *Detector {
-	d := &Detector{env: env, getAge: getAge, lastExited: watch.NewValue(""), Assignments: watch.NewValue(env.Topology.Load().ListAssignments(env.Self.Region))}
+// New registers the service of a cache. Run maintains env.IsCutOff.
+func New(env *environment.Environment, cache Cache) *Detector {
+	d := &Detector{env: env, cache: cache, lastExited: watch.NewValue("")}
+	d.Assignments = watch.NewValue(env.Topology.Load().ListAssignments(env.Self.Region))
 	env.Server.Handle(wire.ServiceLiveness, d.serveReports)
 	return d
 }
@@ -152,7 +162,7 @@ func (s *cacheState) isSilent(now clock.Time) bool {
 
 // updateConditions returns the caches that are not healthy.
 func (d *Detector) updateConditions() map[string]condition {
-	age, now := d.getAge(), d.env.Clock.Now()
+	age, now := d.cache.GetBaseAge(), d.env.Clock.Now()
 	isFresh := !slices.ContainsFunc(d.env.Config.Load().Paths, func(path *config.Path) bool { return age > path.Limits.Budget })
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -180,5 +190,27 @@ func (d *Detector) updateConditions() map[string]condition {
 			conditions[state.name] = conditionStale
 		}
 	}
+	d.env.IsCutOff.Store(!isFresh && (conditions[d.env.Self.Name] == conditionStale || d.isInMinority(now)))
 	return conditions
+}
+
+// isInMinority reports whether most caches of the region are out of reach, and not known to have exited. A source
+// outage silences no cache. Cache.IsIsolated decides a tie, and for a region's only cache. The caller holds mutex.
+func (d *Detector) isInMinority(now clock.Time) bool {
+	reachableCount, unreachableCount := 0, 0
+	for _, state := range d.states {
+		if state.hasExited || state.isRefusing {
+			continue
+		} else if state.isSilent(now) {
+			unreachableCount++
+		} else {
+			reachableCount++
+		}
+	}
+	if unreachableCount > reachableCount {
+		return true
+	}
+	isOtherCache := func(node topology.Node) bool { return node.Role == topology.RoleCache && node.Name != d.env.Self.Name }
+	isOnlyCache := len(d.states) == 1 && slices.ContainsFunc(d.env.Topology.Load().Nodes, isOtherCache)
+	return (unreachableCount == reachableCount || isOnlyCache) && d.cache.IsIsolated()
 }

@@ -24,9 +24,18 @@ const detectionLimit = 3 * time.Second
 
 type testCache struct {
 	*Detector
-	host    *simnet.Host
-	isStale atomic.Bool
+	host                *simnet.Host
+	isStale, isIsolated atomic.Bool
 }
+
+func (c *testCache) GetBaseAge() time.Duration {
+	if c.isStale.Load() {
+		return freshness.UnknownAge
+	}
+	return 0
+}
+
+func (c *testCache) IsIsolated() bool { return c.isIsolated.Load() }
 
 func startRegion(t *testing.T, shardCount, groupSize int) (caches []*testCache) {
 	network, placement := simnet.New(), &topology.Map{}
@@ -40,12 +49,7 @@ func startRegion(t *testing.T, shardCount, groupSize int) (caches []*testCache) 
 		c := &testCache{host: network.NewHost(node.Name)}
 		env := testenv.New(t, c.host, placement, node.Name, configuration)
 		env.Logger = slog.New(slog.DiscardHandler)
-		c.Detector = New(env, func() time.Duration {
-			if c.isStale.Load() {
-				return freshness.UnknownAge
-			}
-			return 0
-		})
+		c.Detector = New(env, c)
 		testenv.Serve(t, env, func(ctx context.Context) error {
 			c.Run(ctx)
 			return nil
@@ -165,7 +169,9 @@ func TestIsolatedCacheKeepsAdvertisingOthers(t *testing.T) {
 
 func FuzzReports(f *testing.F) {
 	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("cache", topology.RoleCache)}}
-	d := New(testenv.New(f, simnet.New(), placement, "cache", config.Default()), func() time.Duration { return freshness.UnknownAge })
+	cache := &testCache{}
+	cache.isStale.Store(true)
+	d := New(testenv.New(f, simnet.New(), placement, "cache", config.Default()), cache)
 	d.adoptTopology(placement)
 	d.updateConditions()
 	f.Add(d.appendReports(nil, d.env.Clock.Now()))
@@ -175,4 +181,41 @@ func FuzzReports(f *testing.F) {
 			require.LessOrEqual(t, state.issuedAt, freshness.NewMoment(d.env.Clock.Now()))
 		}
 	})
+}
+
+func TestCutOffCache(t *testing.T) {
+	for name, test := range map[string]struct {
+		cacheCount, staleCount, silentCount, killedCount int
+		isIsolated, expected                             bool
+	}{
+		"source outage":                     {cacheCount: 3, staleCount: 3},
+		"source outage, one silent of two":  {cacheCount: 2, staleCount: 2, silentCount: 1},
+		"source outage, others have exited": {cacheCount: 3, staleCount: 3, killedCount: 2, isIsolated: true},
+		"only cache of the cluster":         {cacheCount: 1, staleCount: 1, isIsolated: true},
+		"fresh among silent caches":         {cacheCount: 3, silentCount: 2},
+		"stale beside a fresh cache":        {cacheCount: 2, staleCount: 1, expected: true},
+		"stale in a minority":               {cacheCount: 3, staleCount: 1, silentCount: 2, expected: true},
+		"isolated, one of two":              {cacheCount: 2, staleCount: 1, silentCount: 1, isIsolated: true, expected: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				caches := startRegion(t, 1, test.cacheCount)
+				caches[0].isIsolated.Store(test.isIsolated)
+				for _, c := range caches[:test.staleCount] {
+					c.isStale.Store(true)
+				}
+				for _, c := range caches[1:][:test.silentCount] {
+					c.host.PowerOff()
+				}
+				for _, c := range caches[1:][:test.killedCount] {
+					c.host.Kill()
+				}
+				time.Sleep(detectionLimit)
+				require.Equal(t, test.expected, caches[0].env.IsCutOff.Load())
+				caches[0].isStale.Store(false)
+				time.Sleep(pollInterval)
+				require.False(t, caches[0].env.IsCutOff.Load())
+			})
+		})
+	}
 }

@@ -12,12 +12,11 @@ import (
 
 // RegisterReadService serves wire.ServiceRead: status calls from publisher and reads from reader.
 // A source member passes a nil reader, because it serves reads only against escalation tokens.
-// A cache passes a nil publisher.
 func RegisterReadService(env *environment.Environment, publisher *stream.Publisher, reader lookup.Reader) {
 	env.Server.Handle(wire.ServiceRead, func(ctx context.Context, conn *wire.Conn) {
 		conn.SetReplyMemory(&env.ReplyMemory)
 		readserver.Server{Clock: env.Clock, Admission: &env.Admission}.ServeReads(ctx, conn, reader, func(call wire.Call) {
-			if call.Method == wire.MethodStatus && publisher != nil {
+			if call.Method == wire.MethodStatus {
 				publisher.ServeStatus(call)
 			} else {
 				call.FailUnknownMethod()

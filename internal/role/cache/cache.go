@@ -16,11 +16,12 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/replication/escalation"
 	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 // settingsPollInterval is how soon a starting cache notices that its settings are confirmed.
-const settingsPollInterval = 50 * time.Millisecond
+const settingsPollInterval = 10 * time.Millisecond
 
 // sourceClient is the part of escalation.Client that a Cache uses.
 type sourceClient interface {
@@ -70,7 +71,9 @@ func newCache(env *environment.Environment, source sourceClient) (*Cache, error)
 		return nil, err
 	}
 	c.layout.Store(first)
-	serving.RegisterReadService(env, nil, c)
+	serving.RegisterReadService(env, stream.NewPublisher(stream.PublisherOptions{
+		Name: env.Self.Name, Clock: env.Clock, Validity: &env.Validity, FindFeed: c.findStatusFeed,
+	}), c)
 	return c, env.Metrics.Register(c.metrics)
 }
 

@@ -307,6 +307,8 @@ type testCluster struct {
 	replicas  []*fakeUpstream
 	builders  []*fakeUpstream
 	caches    []*Cache
+	// stopCaches has an element for each of caches.
+	stopCaches []func()
 }
 
 func parseConfig(t testing.TB, settings string) *config.Config {
@@ -356,14 +358,26 @@ func startCluster(t *testing.T, settings string, cacheSlots ...keyspace.SlotRang
 		case topology.RoleView:
 			c.builders = append(c.builders, c.startUpstream(env, "copy", "label"))
 		case topology.RoleCache:
-			cache, err := newCache(env, c.source)
-			require.NoError(t, err)
-			testenv.Serve(t, env, cache.Run)
-			c.caches = append(c.caches, cache)
+			cache, stop := c.startCache(env)
+			c.caches, c.stopCaches = append(c.caches, cache), append(c.stopCaches, stop)
 		}
 	}
 	time.Sleep(500 * time.Millisecond)
 	return c
+}
+
+func (c *testCluster) startCache(env *environment.Environment) (_ *Cache, stop func()) {
+	cache, err := newCache(env, c.source)
+	require.NoError(c.T, err)
+	return cache, testenv.Serve(c.T, env, cache.Run)
+}
+
+// restartCache gives the cache an empty disk, and returns before it has a stream.
+func (c *testCluster) restartCache(cacheIndex int) {
+	c.stopCaches[cacheIndex]()
+	env := c.NewEnvironment(c.caches[cacheIndex].env.Self.Name)
+	env.Clock = c.model.clock
+	c.caches[cacheIndex], c.stopCaches[cacheIndex] = c.startCache(env)
 }
 
 func (c *testCluster) startUpstream(env *environment.Environment, tables ...string) *fakeUpstream {

@@ -28,6 +28,7 @@ type dataset struct {
 
 	upstreams atomic.Pointer[upstreamList]
 	budget    atomic.Int64
+	survey    peerSurvey
 	// isStarted belongs to the goroutine of Cache.Run.
 	isStarted bool
 
@@ -42,7 +43,7 @@ type dataset struct {
 func newDataset(c *Cache, s *store, request stream.Request, view *config.View) *dataset {
 	d := &dataset{cache: c, store: s, request: request, view: view, floors: floorQueue{added: make(chan struct{}, 1)}}
 	d.rows = rowcache.NewDataset(s.Store, d)
-	d.largeCalls = map[string]*largeCall{}
+	d.largeCalls, d.survey = map[string]*largeCall{}, newPeerSurvey()
 	d.ctx, d.cancel = context.WithCancel(c.ctx)
 	// Cache.SendFills no longer reaches a dataset that has left the layout.
 	context.AfterFunc(d.ctx, d.sendAllFills)

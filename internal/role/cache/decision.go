@@ -10,6 +10,8 @@ const (
 	actionWait
 	actionFill
 	actionEscalate
+	// actionDelegate passes the keys to a current cache. tableState.needsDelegation puts it before the others.
+	actionDelegate
 )
 
 // readConditions is everything that selects an action.
@@ -27,6 +29,8 @@ type readConditions struct {
 	// mayEscalate says that the policy allows an escalation, and none has been tried.
 	mayEscalate bool
 	lacksToken  bool
+	// isDelegated says that the read has come from a peer, or has been offered to one.
+	isDelegated bool
 
 	// isStreamUsable says that its age allows a fresh or a degraded answer.
 	isStreamUsable bool

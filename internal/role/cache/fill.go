@@ -34,7 +34,7 @@ type fillCall struct {
 	resumed     []*tableRead
 
 	// These are guarded by the store's lock. The deadlines are those of the readers.
-	firstDeadline, lastDeadline clock.Time
+	firstDeadline, lastDeadline, sentAt clock.Time
 	// endsAtDeadline says that the call has been sent with a timeout below fillTimeout, so no later read may join.
 	endsAtDeadline bool
 	leases         [maxCallKeys]fillLease
@@ -63,7 +63,7 @@ func (f *fillCall) finalizeOptions() {
 	d := f.dataset
 	now := d.cache.env.Clock.Now()
 	f.options = d.prepareFill(&f.batch, now, min(f.lastDeadline.Sub(now), fillTimeout))
-	f.endsAtDeadline = f.options.Timeout < fillTimeout
+	f.endsAtDeadline, f.sentAt = f.options.Timeout < fillTimeout, now
 }
 
 // prepareFill sets the lineage of batch, and returns its options. It requires the store's lock.
@@ -121,7 +121,7 @@ func (f *fillCall) completeLeases() {
 	f.prefetchReads()
 	admitsEntries, streamMoment := d.admitsEntries(d.cache.env.Clock.Now()), d.loadProgress().GetNominalMoment()
 	var hashes [maxCallKeys]uint64
-	valueBytes, isTruncated := 0, false
+	valueBytes, isTruncated, isRepeated := 0, false, f.recordOutcome()
 	for i := range leases {
 		hashes[i] = leases[i].hash
 	}
@@ -145,7 +145,7 @@ func (f *fillCall) completeLeases() {
 		isTruncated = isTruncated || item.Code == lookup.CodeTooLarge
 		for task := lease.firstTask; task != nil; task = task.nextInLease {
 			// The limit of a reply applies to the call, which several reads share, so such a key is asked for again.
-			if item.Code != lookup.CodeTooLarge {
+			if item.Code != lookup.CodeTooLarge && !isRepeated {
 				task.read.retainReply(f.reply)
 				task.acceptFill(&item.Answer, &entry, isCovered)
 			}
@@ -153,6 +153,17 @@ func (f *fillCall) completeLeases() {
 		}
 		lease.firstTask = nil
 	}
+}
+
+// recordOutcome reports whether the call's keys are to be asked for again: it has timed out while other calls were
+// answered. The upstreams are then busy and not down, and an escalation would move a cold cache's load to the source.
+func (f *fillCall) recordOutcome() (isRepeated bool) {
+	queue, now := &f.dataset.fills, f.dataset.cache.env.Clock.Now()
+	if f.batch.Items[0].State == lookup.StateAnswered {
+		queue.answeredAt = now
+		return false
+	}
+	return queue.answeredAt > f.sentAt && now.Sub(f.sentAt) >= fillTimeout
 }
 
 // storeFill is coverAnswer for the reply to a fill, and stores its entry if it can. The caller holds the store's lock.

@@ -31,6 +31,8 @@ type fillQueue struct {
 	batchTimer, deadlineTimer queueTimer
 	// reviewAt is when deadlineTimer is due.
 	reviewAt clock.Time
+	// answeredAt is when an upstream last answered a call.
+	answeredAt clock.Time
 }
 
 type queueTimer struct {

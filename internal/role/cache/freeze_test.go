@@ -24,7 +24,10 @@ func TestFreezeInvalidatesEveryAgeUntilTheStreamMeasuresIt(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		testenv.ReportFreeze(c.caches[0].env)
 		for _, key := range keys {
-			require.Equal(t, lookup.StateRefused, c.readKey(0, key, 0).State, key)
+			// Any other read would wait for the new measurement.
+			batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{IsDelegated: true}}
+			batch.AddKey([]byte(key), 0)
+			require.Equal(t, lookup.StateRefused, c.readBatch(0, batch)[0].State, key)
 		}
 		time.Sleep(500 * time.Millisecond)
 		require.Equal(t, lookup.StateRefused, c.readKey(0, "order:a", 0).State)

@@ -116,7 +116,9 @@ func (c *Cache) updateLayout(
 	}
 	for _, d := range next.datasets {
 		if !d.isStarted {
-			d.isStarted = c.startGoroutine(d.followStream)
+			if d.isStarted = c.startGoroutine(d.followStream); d.usesPeers() {
+				c.startGoroutine(d.watchLag)
+			}
 		}
 	}
 	return nil

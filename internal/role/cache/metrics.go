@@ -24,6 +24,7 @@ const (
 	counterDegraded
 	counterEscalations
 	counterForwarded
+	counterDelegated
 	// counterRefusals is the first of one counter for each lookup.Code.
 	counterRefusals
 	counterCount = counterRefusals + int(lookup.CodeCount)
@@ -93,6 +94,7 @@ func newMetrics(c *Cache) *metrics {
 			describe("degraded_total", "Keys answered with the label degraded.", "path"),
 			describe("escalations_total", "Keys that were passed on towards the source.", "path"),
 			describe("forwarded_total", "Keys sent to a cache of another shard.", "path"),
+			describe("delegated_total", "Keys sent to a current cache, because this one's stream lagged.", "path"),
 		},
 		refusals:       describe("refusals_total", "Keys refused, by refusal code.", "path", "code"),
 		entries:        describe("entries", "Resident entries."),

@@ -33,8 +33,11 @@ func (s *tableState) planAction(current *layout, observed readConditions, cause 
 	if next == actionEscalate && d.view == nil {
 		if code, reason := d.cache.source.FindRefusal(s.route.Path); reason != "" {
 			*cause, observed.mayEscalate, observed.lacksToken = failure{code, reason}, false, code == lookup.CodeNoToken
-			return selectAction(observed)
+			next = selectAction(observed)
 		}
+	}
+	if s.needsDelegation(observed, next) {
+		return actionDelegate
 	}
 	return next
 }

@@ -36,6 +36,7 @@ func (c *Cache) GetStatus() environment.Status {
 	status.Details = map[string]any{
 		"streams": streams, "entry_count": statistics.EntryCount, "resident_bytes": statistics.ResidentBytes,
 	}
+	status.Details["serving_state"] = current.getServingState()
 	status.Details["optional_members"] = current.listOptionalMembers()
 	if c.awaitsSettings.Load() {
 		status.IsReady, status.Details["waiting_for"] = false, "the cluster's settings"

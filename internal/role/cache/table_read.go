@@ -37,6 +37,7 @@ type tableRead struct {
 	requiredIndex freshness.CommitIndex
 	openFillCount int
 	hasEscalated  bool
+	hasDelegated  bool
 	// hasLargeValue says that a shared fill has no room for one of the keys.
 	hasLargeValue bool
 	cause         failure
@@ -92,6 +93,8 @@ func (t *tableRead) takeAction() {
 	switch next {
 	case actionEscalate:
 		p.cache.startWork(t.escalateKeys)
+	case actionDelegate:
+		p.cache.startWork(t.delegateKeys)
 	case actionFinish:
 		t.finish()
 	}
@@ -118,6 +121,7 @@ func (t *tableRead) observeKeys() readConditions {
 	observed.isComplete = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment)
 	observed.isAhead = !isAnswered && t.requiredIndex > d.rows.GetPosition()
 	observed.mayEscalate = !t.hasEscalated && t.mayEscalate(isAnswered && common.Moment != freshness.UnknownMoment)
+	observed.isDelegated = t.hasDelegated || p.batch.IsDelegated
 	observed.hasWaited, observed.isFarAhead = t.now.Sub(p.startedAt) >= minFloorWait, t.progress.IsFarBehind(t.requiredIndex)
 	switch {
 	case t.now >= p.deadline:
@@ -255,6 +259,7 @@ func (t *tableRead) release() {
 	if cap(t.arena.Storage)+cap(t.rows.inputs.Arena.Storage) > maxPooledBytes {
 		t.arena, t.rows = lookup.Arena{}, rowComputation{}
 	}
+	t.hasDelegated = false
 	t.tableState, t.tasks, t.hasEscalated, t.hasLargeValue, t.cause = tableState{}, t.tasks[:0], false, false, failure{}
 }
 
