@@ -96,20 +96,20 @@ type Migration struct {
 
 // ListMigrations returns one for each view of c that would change, or would need a manual edit.
 func (c *Config) ListMigrations() (migrations []Migration) {
-	for i, table := range c.Recompile(Typing{Tables: c.Typing.Tables, UntypedViews: []string{AllViews}}).Tables {
-		if table.View == nil {
+	for _, table := range c.Recompile(Typing{Tables: c.Typing.Tables, UntypedViews: []string{AllViews}}).Tables {
+		view := table.View
+		if view == nil || !view.IsUntyped {
 			continue
 		}
-		summary := fmt.Sprintf("if view %s was written for cd0fa5f or earlier, an upgraded cluster ", table.Name)
-		switch mistakes := table.View.Mistakes; {
-		case len(mistakes) > 0 && (table.View.MigratedYAML != "" || len(c.Tables[i].View.Mistakes) == 0):
-			summary += fmt.Sprintf("refuses it until this is repaired: %v", mistakes[0])
-		case table.View.MigratedYAML != "":
-			summary += "runs it as follows; paste that into the file"
-		default:
-			continue
+		addMigration := func(outcome, yamlText string) {
+			summary := fmt.Sprintf("if view %s was written for cd0fa5f or earlier, an upgraded cluster %s", view.Name, outcome)
+			migrations = append(migrations, Migration{View: view.Name, Summary: summary, YAML: yamlText})
 		}
-		migrations = append(migrations, Migration{View: table.Name, Summary: summary, YAML: table.View.MigratedYAML})
+		if len(view.Mistakes) > 0 {
+			addMigration(fmt.Sprintf("refuses it until this is repaired: %v", view.Mistakes[0]), view.MigratedYAML)
+		} else if view.MigratedYAML != "" {
+			addMigration("runs it as follows; paste that into the file", view.MigratedYAML)
+		}
 	}
 	return migrations
 }

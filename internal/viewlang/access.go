@@ -83,7 +83,7 @@ func (c *compiler) compileMember(n *ast.MemberNode) *program {
 			if err != nil || operands[0] == nil {
 				return nil, err
 			}
-			return value, check.checkType(getType(value))
+			return value, check.checkOperand(value)
 		}
 	}
 	return newCall(n, &callee, parent, c.compileMemberName(n, n.Property)).cloneWithType(found.valueType)

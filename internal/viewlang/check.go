@@ -23,6 +23,9 @@ type checker struct {
 	usedTypes     []*valueType
 	keyLiterals   [][]string
 	typeStepCount int
+	// usesRevisedSemantics says that the view uses `string`, a checked content, or an equality of objects or of JSON
+	// with a scalar. It changes TypeText, so that an upgrade rebuilds only the views whose rows can differ.
+	usesRevisedSemantics bool
 }
 
 func (c *checker) takeTypeStep() bool {
@@ -53,6 +56,10 @@ func (c *checker) formatTypeText() string {
 	hasPadding := slices.ContainsFunc(c.usedTypes, func(t *valueType) bool { return t.paddedLength > 0 })
 	for _, t := range c.usedTypes {
 		text = t.appendFingerprint(fmt.Append(text, hasPadding && t.sqlName == varcharName))
+		c.usesRevisedSemantics = c.usesRevisedSemantics || t.hasCheckedContent
+	}
+	if c.usesRevisedSemantics {
+		text = append(text, "revision 1"...)
 	}
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }

@@ -70,6 +70,23 @@ func (t *valueType) newComparisonConverter(other, compared *valueType) converter
 	}
 }
 
+// newEqualityConverter is newComparisonConverter for areEqual alone. JSON text that is no value of the type compared
+// equals only the same text.
+func (c *checker) newEqualityConverter(t, other, compared *valueType) converter {
+	convert := t.newComparisonConverter(other, compared)
+	if compared.kind != kindScalar || t.kind != kindJSON && !t.isDeclared {
+		return convert
+	}
+	c.usesRevisedSemantics = true
+	return newStringConverter(func(text string) (any, error) {
+		if sortKey, err := convert(text); err == nil {
+			return sortKey, nil
+		}
+		// The text itself can have the bytes of a sort key.
+		return map[string]any{"text": text}, nil
+	})
+}
+
 // ignoresPaddingOf reports whether t is char(n), to which SQL converts other for a comparison.
 func (t *valueType) ignoresPaddingOf(other *valueType) bool {
 	return t.sqlName == "character" && (other.kind == kindLiteral || other.sqlName == varcharName)
@@ -85,7 +102,7 @@ func (c *checker) prepareEquality(a, b *valueType) (convertA, convertB converter
 		if err != nil {
 			return nil, nil, err
 		}
-		return a.newComparisonConverter(b, compared), b.newComparisonConverter(a, compared), nil
+		return c.newEqualityConverter(a, b, compared), c.newEqualityConverter(b, a, compared), nil
 	case !c.takeTypeStep():
 		return nil, nil, errTypeSteps
 	case a.kind == kindArray || b.kind == kindArray:
@@ -99,24 +116,48 @@ func (c *checker) prepareEquality(a, b *valueType) (convertA, convertB converter
 	}
 }
 
+// otherMembers stands for each name that neither of two compared objects declares.
+const otherMembers = anyMember + "other"
+
+// listComparedMembers returns the names of the members that can have a type.
+func (t *valueType) listComparedMembers() []string {
+	names := listSortedKeys(t.members)
+	if t.kind == kindJSON && t.element != nil {
+		names = append(names, otherMembers)
+	}
+	for _, alternative := range t.alternatives {
+		names = append(names, alternative.listComparedMembers()...)
+	}
+	return names
+}
+
 func (c *checker) prepareMemberEquality(a, b *valueType) (convertA, convertB converter, err error) {
 	converters := map[string][2]converter{}
-	for _, name := range slices.Concat(listSortedKeys(a.members), listSortedKeys(b.members)) {
-		memberA, memberB := a.findMember(name).valueType, b.findMember(name).valueType
-		if _, isPrepared := converters[name]; isPrepared || memberA == nil || memberB == nil {
+	for _, name := range slices.Concat(a.listComparedMembers(), b.listComparedMembers()) {
+		memberA, memberB := a.findMember(name), b.findMember(name)
+		if _, isPrepared := converters[name]; isPrepared || memberA.valueType == nil || memberB.valueType == nil {
 			continue
 		}
-		if convertA, convertB, err = c.prepareEquality(memberA, memberB); err != nil {
+		if convertA, convertB, err = c.prepareEquality(memberA.valueType, memberB.valueType); err != nil {
 			return nil, nil, err
 		}
-		converters[name] = [2]converter{convertA, convertB}
+		c.usesRevisedSemantics = true
+		converters[name] = [2]converter{
+			chainConverters(newMemberCheck(memberA).getConverter(), convertA),
+			chainConverters(newMemberCheck(memberB).getConverter(), convertB),
+		}
 	}
 	newConverter := func(side int) converter {
 		if len(converters) == 0 {
 			return nil
 		}
 		return func(value any) (any, error) {
-			return convertMembers(value, func(name string) converter { return converters[name][side] })
+			return convertMembers(value, func(name string) converter {
+				if pair, isNamed := converters[name]; isNamed {
+					return pair[side]
+				}
+				return converters[otherMembers][side]
+			})
 		}
 	}
 	return newConverter(0), newConverter(1), nil

@@ -26,6 +26,8 @@ type container struct {
 	hasEncodedMember bool
 	// areMembersDecoded overrides the encodings of members, element and items.
 	areMembersDecoded bool
+	// hasCheckedContent says that a read checks the text of a declared scalar, or the elements of a declared array.
+	hasCheckedContent bool
 	// path is where `members` would declare the value: the name of a row, and then those of members.
 	path []string
 }

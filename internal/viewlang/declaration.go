@@ -1,6 +1,7 @@
 package viewlang
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -85,7 +86,7 @@ func (c *checker) applyDeclaration(t *valueType, d declaration) *valueType {
 		return t
 	case t.kind == kindJSON && d.declared != jsonType:
 		t = d.declared.clone()
-		t.isDeclared = true
+		t.isDeclared, t.hasCheckedContent = true, t.kind == kindScalar || t.kind == kindArray
 	case t.kind == kindJSON:
 		t = t.clone()
 		if d.members == nil {
@@ -172,10 +173,12 @@ func formatDeclaration(path []string) string {
 	return "`members: " + text.String() + "TYPE" + strings.Repeat("}", len(path)) + "`"
 }
 
-// memberCheck compares a value with its declaration. Its zero value accepts every value.
+// memberCheck compares a value with its declaration.
 type memberCheck struct {
 	rejected typeSet
 	declared *valueType
+	// element is set for a declared array.
+	element *memberCheck
 }
 
 func newMemberCheck(m member) memberCheck {
@@ -185,6 +188,9 @@ func newMemberCheck(m member) memberCheck {
 	}
 	if m.isRequired {
 		check.rejected |= typeNull
+	}
+	if m.hasCheckedContent && m.kind == kindArray {
+		check.element = new(newMemberCheck(m.findMember(anyMember)))
 	}
 	return check
 }
@@ -211,9 +217,53 @@ func (c memberCheck) checkValue(value jsonValue) error {
 	return c.checkType(actual)
 }
 
+// checkContent checks the text of a scalar, or the elements of an array, in a value that checkValue has accepted.
+// The members of an object are checked where they are read.
+func (c memberCheck) checkContent(value jsonValue) (err error) {
+	if !c.declared.hasCheckedContent || value.isNull() {
+		return nil
+	}
+	if value.kind == gjson.String {
+		text, err := value.decodeString()
+		return cmp.Or(err, c.checkText(text))
+	}
+	gjson.Result{Type: gjson.JSON, Raw: value.text}.ForEachRaw(func(_, text string) bool {
+		element := classifyValue(text)
+		if err = c.element.checkValue(element); err == nil {
+			err = c.element.checkContent(element)
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (c memberCheck) checkText(text string) error {
+	if _, err := c.declared.parseScalar(text); err != nil {
+		return fmt.Errorf("%s: %w", formatPath(c.declared.path), err)
+	}
+	return nil
+}
+
+// checkOperand is checkValue and checkContent for a decoded value.
+func (c memberCheck) checkOperand(value any) error {
+	err := c.checkType(getType(value))
+	if err != nil || !c.declared.hasCheckedContent {
+		return err
+	}
+	switch typed := value.(type) {
+	case string:
+		return c.checkText(typed)
+	case []any:
+		for i := 0; i < len(typed) && err == nil; i++ {
+			err = c.element.checkOperand(typed[i])
+		}
+	}
+	return err
+}
+
 func (c memberCheck) getConverter() converter {
 	if c.rejected == 0 {
 		return nil
 	}
-	return func(value any) (any, error) { return value, c.checkType(getType(value)) }
+	return func(value any) (any, error) { return value, c.checkOperand(value) }
 }

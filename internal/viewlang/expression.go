@@ -328,6 +328,7 @@ func (c *compiler) compileFunction(n *ast.BuiltinNode) *program {
 		collection, element := c.compileCollection(n, n.Arguments[0])
 		return newCall(n, callee, collection).cloneWithType(element)
 	case "string":
+		c.usesRevisedSemantics = true
 		return newCall(n, callee, c.compileAsText(n, n.Arguments[0])).cloneWithType(c.getTextType(n.Arguments[0]))
 	case "split":
 		return c.compileCall(n, callee, n.Arguments...).cloneWithType(newArrayType(c.getTextType(n.Arguments[0])))

@@ -115,3 +115,13 @@ func TestCheckSkipsArgumentsOfCallWithWrongCount(t *testing.T) {
 		require.ErrorContains(t, mistakes[0].Err, "does not take 2 arguments")
 	}
 }
+
+func TestStringKeepsNullAndFormatsJSON(t *testing.T) {
+	requireResults(t, `{"name": null, "options": {"b": [1.50, "x y", null], "a": true}}`, map[string]string{
+		`string(row.name)`:                           "null",
+		`string(row.missing) ?? "none"`:              `"none"`,
+		`"a" + string(row.name)`:                     "error: operand null is not a string",
+		`[string("a"), string(1 / 4), string(true)]`: `["a","0.25","true"]`,
+		`string(row.options)`:                        `"{\"a\":true,\"b\":[1.5,\"x y\",null]}"`,
+	})
+}

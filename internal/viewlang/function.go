@@ -1,7 +1,6 @@
 package viewlang
 
 import (
-	"fmt"
 	"math/big"
 	"strings"
 )
@@ -116,7 +115,7 @@ var functions = map[string]*function{
 	"round": newFunction(typeNumber, roundOperand, typeNumber, typeNumber).makeLastOptional(),
 
 	"type":   newFunction(typeString, getTypeName, typeAny).makeShallow(0),
-	"string": newFunction(typeString, func(operands ...any) (any, error) { return fmt.Sprint(operands[0]), nil }, typeAny),
+	"string": newFunction(typeString|typeNull, convertToString, typeAny),
 	"first":  newFunction(typeAny, func(operands ...any) (any, error) { return findEnd(operands[0], "0"), nil }, typeAny).makeShallow(0),
 	"last":   newFunction(typeAny, func(operands ...any) (any, error) { return findEnd(operands[0], "-1"), nil }, typeAny).makeShallow(0),
 	"len":    newFunction(typeNumber, func(operands ...any) (any, error) { return computeLength(operands[0]), nil }, typeString|typeArray|typeObject).makeShallow(0),

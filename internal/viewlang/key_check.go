@@ -47,7 +47,7 @@ func (c *checker) splitSpan(e *expression) (values []*expression) {
 	spanIndex, isKeyPart := e.getKeyPart()
 	for i, part := range span.parts {
 		value := *e
-		if value.valueType, values = part, append(values, &value); isKeyPart {
+		if value.valueType, values = part, append(values, &value); isKeyPart && c.definition.from.layout != nil {
 			index := slices.IndexFunc(c.placeholders, func(p boundPlaceholder) bool { return p.partIndex == spanIndex })
 			value.variables = []*variable{newKeyPartVariable(c.placeholders[index].firstPartIndex+i, part)}
 			continue

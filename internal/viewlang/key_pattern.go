@@ -1,6 +1,9 @@
 package viewlang
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // keyPattern is a `from` template that is aligned with the keys of its table.
 type keyPattern struct {
@@ -9,6 +12,14 @@ type keyPattern struct {
 	layout *keyLayout
 	// segments holds those that are not one placeholder for one part.
 	segments []segment
+	// splitsAtFirst is set by `split: first`. layout is then nil.
+	splitsAtFirst bool
+	// tagEnds is set with splitsAtFirst. It holds, for each placeholder, the text that it must reach before its separator.
+	tagEnds []string
+	// hasGreedyEnd says that the last placeholder can contain the literal after it.
+	hasGreedyEnd bool
+	// dividedBoundaries are those from the first placeholder on that can contain the literal after it.
+	dividedBoundaries BoundarySet
 }
 
 // boundPlaceholder is a placeholder of a keyPattern.
@@ -36,7 +47,8 @@ func (c *checker) alignTemplate(t *template, literals []string, input *Schema) (
 func (c *checker) bindPattern(input *Schema) {
 	pattern := c.definition.from
 	segments, isAligned := c.alignTemplate(pattern.template, pattern.literals, input)
-	if pattern.layout, pattern.segments = nil, nil; !isAligned {
+	*pattern = keyPattern{template: pattern.template, splitsAtFirst: pattern.splitsAtFirst}
+	if !isAligned {
 		partType := input.partType
 		if len(c.mistakes) > 0 {
 			partType = uncheckedType
@@ -65,7 +77,61 @@ func (c *checker) bindPattern(input *Schema) {
 			c.placeholders = append(c.placeholders, bound)
 		}
 	}
+	pattern.findDividedBoundaries(segments)
+	if pattern.splitsAtFirst {
+		c.bindSubstrings(input.key)
+	}
 }
+
+// findDividedBoundaries sets p.dividedBoundaries.
+func (p *keyPattern) findDividedBoundaries(segments []segment) {
+	for _, s := range segments[:max(len(segments)-1, 0)] {
+		parts, separator := p.layout.parts[s.partIndex:][:s.getPartCount()], p.literals[s.placeholderIndex+1:]
+		if s.pieces != nil {
+			separator = p.literals[s.placeholderIndex+len(s.pieces)-1:]
+		}
+		if len(s.pieces) == 1 || separator[0] == "" {
+			continue
+		}
+		end := (findTagEnd(s.span) + separator[0])[0]
+		if slices.ContainsFunc(parts, func(part *valueType) bool { return part.canContain(end) }) {
+			_, innerBoundaries := listBoundaries(0, len(p.layout.parts))
+			p.dividedBoundaries |= innerBoundaries >> s.partIndex << s.partIndex
+		}
+	}
+}
+
+// findTagEnd returns the closing brace if span is a hash tag of one SQL column, or else "".
+func findTagEnd(span *keyLayout) string {
+	if span != nil && slices.Equal(span.literals, []string{"{", "}"}) && !span.isUntyped() {
+		return "}"
+	}
+	return ""
+}
+
+// bindSubstrings makes each placeholder end at the first occurrence of the literal after it, wherever its part ends.
+// From a time, a date or a uuid on that this divides, the placeholders are text.
+func (c *checker) bindSubstrings(layout *keyLayout) {
+	pattern := c.definition.from
+	pattern.hasGreedyEnd = strings.HasSuffix(layout.literals[len(layout.parts)], pattern.literals[len(c.placeholders)])
+	pattern.layout, pattern.segments, c.definition.readBoundaries = nil, nil, 0
+	isAfterDividedScalar := false
+	for i, bound := range c.placeholders {
+		t, separator := bound.valueType, pattern.literals[i+1]
+		isAfterDividedScalar = isAfterDividedScalar ||
+			i+1 < len(c.placeholders) && t.kind == kindScalar && t.canContain(separator[0])
+		if pattern.tagEnds = append(pattern.tagEnds, findTagEnd(t.span)); isAfterDividedScalar {
+			t = t.getSubstringType()
+		}
+		c.placeholders[i] = boundPlaceholder{valueType: t, partIndex: i}
+	}
+}
+
+// DependsOnSplit reports whether `split: first` could change the rows of the view. It must follow Compile.
+func (d *Definition) DependsOnSplit() bool { return d.readBoundaries&d.from.dividedBoundaries != 0 }
+
+// SplitsAtFirst reports whether the view has `split: first`.
+func (d *Definition) SplitsAtFirst() bool { return d.from.splitsAtFirst }
 
 func (s segment) getPlaceholderType(layout *keyLayout) *valueType {
 	switch {
@@ -76,11 +142,15 @@ func (s segment) getPlaceholderType(layout *keyLayout) *valueType {
 	case s.pieces == nil:
 		return layout.parts[s.partIndex]
 	}
-	part := layout.parts[s.partIndex]
-	substring := deriveTextType(&program{valueType: part})
-	substring.escape = part.escape
+	return layout.parts[s.partIndex].getSubstringType()
+}
+
+// getSubstringType returns the type of a piece of a key part of the type t.
+func (t *valueType) getSubstringType() *valueType {
+	substring := deriveTextType(&program{valueType: t})
+	substring.escape = t.escape
 	// With escapes, the text must not count as untyped.
-	if part.sqlName != "" {
+	if t.sqlName != "" {
 		substring.sqlName = "text"
 	}
 	return substring
@@ -88,6 +158,9 @@ func (s segment) getPlaceholderType(layout *keyLayout) *valueType {
 
 // matchKey appends the parts of the layout, and then the text of each placeholder that is no whole part.
 func (p *keyPattern) matchKey(parts []string, key string) (_ []string, isMatch bool) {
+	if p.tagEnds != nil {
+		return p.matchSubstrings(parts, key)
+	}
 	if p.layout == nil {
 		return matchLiterals(parts, p.literals, key)
 	}
@@ -103,6 +176,23 @@ func (p *keyPattern) matchKey(parts []string, key string) (_ []string, isMatch b
 		parts = append(parts, key[start:][:length])
 	}
 	return parts, isMatch
+}
+
+// matchSubstrings implements matchKey after bindSubstrings.
+func (p *keyPattern) matchSubstrings(parts []string, key string) (_ []string, isMatch bool) {
+	text, isMatch := strings.CutPrefix(key, p.literals[0])
+	for i := 0; i < len(p.tagEnds) && isMatch; i++ {
+		if i == len(p.tagEnds)-1 && p.hasGreedyEnd {
+			text, isMatch = strings.CutSuffix(text, p.literals[i+1])
+			return append(parts, text), isMatch
+		}
+		start := max(strings.Index(text, p.tagEnds[i]), 0)
+		length := strings.Index(text[start:], p.literals[i+1])
+		if isMatch = length >= 0; isMatch {
+			parts, text = append(parts, text[:start+length]), text[start+length+len(p.literals[i+1]):]
+		}
+	}
+	return parts, isMatch && text == ""
 }
 
 func sumLengths(texts []string) (length int) {

@@ -40,9 +40,14 @@ func Parse(field yamlfile.Field) *Definition {
 	definition := &Definition{Name: field.Name, declarations: map[string]declaration{}}
 	p := &definitionParser{definition: definition, scope: map[string]reference{}}
 	fields := field.Require().GetMapping("from", "join", "where", "key", "select", "aggregate", "top",
-		"members", "collate")
+		"members", "collate", "split")
 	if !field.IsSet() || !p.parseFrom(fields["from"]) {
 		return p.definition
+	}
+	if split := fields["split"]; split.IsSet() {
+		if definition.from.splitsAtFirst = true; p.readText(split) != "first" {
+			split.Fail("expected first")
+		}
 	}
 	for _, join := range listEntries(fields["join"], maxJoinCount) {
 		p.parseJoin(join)

@@ -27,6 +27,14 @@ func findCharacter(text string, index int) int {
 	return len(text)
 }
 
+// convertToString implements `string`. It keeps null, as a cast does in SQL, and formats any non-string as JSON.
+func convertToString(operands ...any) (any, error) {
+	if getType(operands[0])&(typeString|typeNull) != 0 {
+		return operands[0], nil
+	}
+	return string(appendOperand(nil, operands[0])), nil
+}
+
 // newTextTest returns an operator that is false if an operand is null.
 func newTextTest(test func(text, part string) bool) *function {
 	return newFunction(typeBoolean, func(operands ...any) (any, error) {

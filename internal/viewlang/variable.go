@@ -136,5 +136,8 @@ func (v *variable) extractValue(row string) (jsonValue, error) {
 			err = v.checks[1+i].checkValue(value)
 		}
 	}
+	if err == nil {
+		err = v.checks[len(v.path)].checkContent(value)
+	}
 	return value, err
 }

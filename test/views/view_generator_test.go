@@ -110,6 +110,10 @@ func (g *viewGenerator) addLowerProjection() {
 	}
 	first, second := g.generateValue(part.column.family, 1), g.generateValue(g.selectFamily(), 1)
 	layout := "lower:" + selectRandom(g.random, []string{"<id>:<part>", "{<id>}:<part>", "<part>:<id>", "<part>-<id>"})
+	if g.viewCase.isUntyped {
+		// A migrated pattern ends <part> at its first separator, unlike the SQL, so no value may contain that.
+		layout = strings.NewReplacer("<part>:", "<part>~", "<part>-", "<part>~~").Replace(layout)
+	}
 	key := strings.NewReplacer("<id>", "<row.id>", "<part>", "<"+part.text+">").Replace(layout)
 	g.addView("lower", "key: %q, select: {id: row.id, first: %q, second: %q}", key, first.text, second.text)
 	g.from, g.filterSQL = layout, part.sql+" IS NOT NULL"

@@ -21,6 +21,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
@@ -179,7 +180,12 @@ func (c *testCluster) dialSession(cacheName string) *freshpath.Session {
 	return client.NewSession()
 }
 
-var firstVersions = settings.Versions{Config: 1, Topology: 1}
+// newVersions returns those of a cluster that has started with this binary.
+func newVersions(configVersion, topologyVersion uint64) settings.Versions {
+	return settings.Versions{Config: configVersion, Topology: topologyVersion, Cluster: version.Supported.Max}
+}
+
+var firstVersions = newVersions(1, 1)
 
 func startTestCluster(t *testing.T) *testCluster {
 	c := newTestCluster(t)

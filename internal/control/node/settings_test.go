@@ -166,9 +166,9 @@ func TestForcedTopologyMovesAStoppedCluster(t *testing.T) {
 			options.ForcesTopology = true
 			c.startNode(member.Name, options)
 		}
-		c.waitForVersions(settings.Versions{Config: 2, Topology: 3}, "source", "head", "cache")
+		c.waitForVersions(newVersions(2, 3), "source", "head", "cache")
 		c.requireBudget(c.dialSession("cache"), time.Minute)
-		require.Equal(t, settings.Versions{Config: 3, Topology: 3}, c.applyChange(newBudgetChange("2m")))
+		require.Equal(t, newVersions(3, 3), c.applyChange(newBudgetChange("2m")))
 	})
 }
 
@@ -193,7 +193,7 @@ func TestConcurrentJoinsAllTakeEffect(t *testing.T) {
 
 		c.Placement = document.Topology
 		c.startNodes("added-3")
-		c.waitForVersions(settings.Versions{Config: 1, Topology: 1 + joinCount + 1}, "added-3", "cache")
+		c.waitForVersions(newVersions(1, 1+joinCount+1), "added-3", "cache")
 		require.Equal(t, StateActive, c.fetchStatus("added-3").State)
 	})
 }

@@ -130,10 +130,21 @@ func (c *Change) replaceConfig(previous, next *Document) error {
 	if after = after.Recompile(next.Typing); c.ConfigFileName != "" && after.GetStrictError() != nil {
 		return after.GetStrictError()
 	}
-	if c.IsForced {
-		return nil
+	if err := checkConfigSyntax(after, next.GetClusterVersion()); err != nil || c.IsForced {
+		return err
 	}
 	return suggestForce(listConfigRisks(before, after, next.Topology))
+}
+
+// checkConfigSyntax refuses a configuration that a binary whose newest version is clusterVersion cannot parse.
+func checkConfigSyntax(cfg *config.Config, clusterVersion version.Cluster) error {
+	for _, table := range cfg.Tables {
+		if view := table.View; clusterVersion == version.Initial && view != nil && !view.IsUntyped && view.SplitsAtFirst() {
+			return fmt.Errorf("view %s has `split`, which needs cluster version %d; "+
+				"first run `freshpath cluster finalize`", view.Name, version.Partitions)
+		}
+	}
+	return nil
 }
 
 // parseConfig returns the configuration of next, the result of c, whose mistakes name the user's file.

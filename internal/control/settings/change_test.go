@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
@@ -208,4 +209,14 @@ func TestReplacementFollowsSplit(t *testing.T) {
 	split.Version = 0
 	joined, _ := applyChanges(t, testVoters, join, Change{Topology: split}, Change{Joined: "cache-3"}).FindNode("cache-3")
 	require.Equal(t, lowSlots.GetPart(1, 2), joined.Slots)
+}
+
+func TestSplitNeedsFinalizedUpgrade(t *testing.T) {
+	change := Change{IsForced: true, ConfigText: new("paths: {all: {tables: [t, v], budget: 5s}}\n" +
+		"views: {v: {from: 't:<id>', split: first, key: 'v:<id>'}}")}
+	requireRefusal(t, change, false, "first run `freshpath cluster finalize`")
+	finalized := newDocument()
+	finalized.ClusterVersion = version.Partitions
+	_, err := change.applyTo(finalized, testVoters)
+	require.NoError(t, err)
 }

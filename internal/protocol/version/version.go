@@ -15,6 +15,8 @@ type Cluster uint32
 const (
 	// Initial is also the version of the data of every release that had no cluster version.
 	Initial Cluster = iota + 1
+	// Partitions is shared by all changes of its release, such as the `split` field of views.
+	Partitions
 
 	// end follows the newest version.
 	end

@@ -48,7 +48,7 @@ type migrator struct {
 func HasTypedFields(field yamlfile.Field) bool {
 	view := field.Copy(mappingDepth).Node
 	top := findEntry(view, "top")
-	return findEntry(view, "members") != nil || findEntry(view, "collate") != nil ||
+	return findEntry(view, "members") != nil || findEntry(view, "collate") != nil || findEntry(view, "split") != nil ||
 		top != nil && findEntry(top, "collate") != nil
 }
 
@@ -77,6 +77,10 @@ func MigrateView(field yamlfile.Field, inputs map[string]*viewlang.Schema, table
 		}
 		compiledCount = m.changeCount
 		m.repairMistakes()
+		if m.Definition.DependsOnSplit() {
+			// Without types, a placeholder ended at its first separator, also within a value.
+			m.addEntry(m.view.Node, "split", "first")
+		}
 	}
 	if m.changeCount > 0 {
 		m.YAML = formatView(m.view)

@@ -98,3 +98,14 @@ func TestViewWithoutOneSafeRepairKeepsItsMistake(t *testing.T) {
 		assert.ErrorContains(t, result.Mistakes[0].Err, expected)
 	}
 }
+
+func TestMigratedEqualityKeepsNull(t *testing.T) {
+	result := migrateFields(t, "select: '[row.day == row.code, row.day != row.code]'")
+	require.Contains(t, result.YAML, "string(row.day)")
+	row := viewlang.Input{Value: []byte(`{"day":null,"code":null}`)}
+	contribution, rowError := result.Definition.AcquireEvaluator().Evaluate(nil, []byte("t:a:18%3A30%3A00:7"), row, nil)
+	require.Nil(t, rowError)
+	_, terms := viewlang.Contribution(contribution).Split()
+	_, output := terms.ReadNext()
+	assert.Equal(t, "[true,false]", string(output))
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -144,6 +145,27 @@ func TestViewAboveNeverSplitsKeyWithinValue(t *testing.T) {
   v: {from: "below:<a>:<b>", `+test.fields+`}`)
 		h.writeRows(t, 2, "t:1", `{"a":"x:y","b":7}`)
 		require.Equal(t, test.expected, viewtest.NormalizeRow([]byte(h.readRow("v:x:y"))), test)
+	}
+}
+
+func TestMigratedViewSplitsKeyAtFirstSeparator(t *testing.T) {
+	for _, test := range []struct{ belowKey, pattern, selection, expected string }{
+		{"<row.a>:<len(id)>", "<a>:<b>", "[a, b]", `["x","y:1"]`},
+		{"<row.a>:<id>", "<a>:<b>", "[a, b]", `["x","y:1"]`},
+		{"<row.a>-<id>:<id>", "<a>:<b>", "[a, b]", `["x","y-1:1"]`},
+		{"<row.a>:(<row.b>)", "<a>:(<b>)", "[a, b]", `["x:y","1) 2"]`},
+		{"<row.a>:<len(id)>:<id>", "<a>:<b>:<c>", "c", `"1:1"`},
+		{"<row.a>:<len(id)>", "<a>:<b>", "b", `"y:1"`},
+		{"<row.t>:<len(id)>", "<a>:<b>", "[a == '18', b]", `[true,"30:00:1"]`},
+	} {
+		text := fmt.Appendf(nil, viewPaths+`
+  below: {from: "t:<id>", key: "below:%s", select: 1, members: {row: {a: any, b: any, t: time}}}
+  v: {from: "below:%s", key: "v:all", select: %q}`, test.belowKey, test.pattern, test.selection)
+		cfg, err := config.ParseTyped("test.yaml", text, config.Typing{UntypedViews: []string{config.AllViews}})
+		require.NoError(t, err)
+		h := newHarness(cfg.FindTable([]byte("v")).View, keyspace.AllSlots)
+		h.writeRows(t, 2, "t:1", `{"a":"x:y","b":"1) 2","t":"18:30"}`)
+		require.Equal(t, test.expected, h.readRow("v:all"), test)
 	}
 }
 
