@@ -8,6 +8,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
@@ -46,7 +47,9 @@ type Path struct {
 	Limits freshness.Limits
 	// Weight is the path's relative share of the escalation cap under contention.
 	Weight int
-	Tables []*Table
+	// ShedRank follows from Weight, the highest first, and then from the budget, the tightest first.
+	ShedRank lookup.ShedRank
+	Tables   []*Table
 }
 
 // Table is a base table or a view.

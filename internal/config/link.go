@@ -18,7 +18,7 @@ func (b *builder) linkTables() {
 	})
 	b.config.Tables = nil
 	for pathIndex, path := range b.config.Paths {
-		path.Index = pathIndex
+		path.Index, path.ShedRank = pathIndex, computeShedRank(path, b.config.Paths)
 		for _, table := range path.Tables {
 			table.Index = len(b.config.Tables)
 			b.config.Tables = append(b.config.Tables, table)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 const (
@@ -82,4 +83,15 @@ func checkName(field yamlfile.Field, kind, name string) {
 	case !validName.MatchString(name):
 		field.Fail("%s name %.80q is invalid: use 1 to 64 letters, digits, \"_\", \"-\" or \".\", starting with a letter or digit", kind, name)
 	}
+}
+
+// computeShedRank counts the distinct pairs of a weight and a budget that are shed after those of path.
+func computeShedRank(path *Path, paths []*Path) lookup.ShedRank {
+	laterPairs := map[[2]int64]bool{}
+	for _, other := range paths {
+		if other.Weight > path.Weight || other.Weight == path.Weight && other.Limits.Budget < path.Limits.Budget {
+			laterPairs[[2]int64{int64(other.Weight), int64(other.Limits.Budget)}] = true
+		}
+	}
+	return lookup.ShedRank(min(len(laterPairs), lookup.ShedRankCount-1))
 }

@@ -125,7 +125,7 @@ func (p *Pool) StartRead(ctx context.Context, options *ReadOptions, timeout time
 	if r.caller != nil && r.caller.IsCongested() {
 		decoder := codec.NewDecoder(r.request.Payload)
 		_, keyCount := lookup.ReadRequestHeader(&decoder)
-		r.receiveOutcome(lookup.AppendRefusal(nil, keyCount, lookup.CodeOverloaded, "the connection to the cache is congested"), nil)
+		r.receiveOutcome(lookup.AppendRefusal(nil, keyCount, lookup.CodeOverloaded, "the connection to the cache is congested", lookup.NodeState{}), nil)
 	} else if r.caller != nil {
 		r.caller.QueueRead(&r.request)
 	}

@@ -58,6 +58,7 @@ func buildDescription(configuration *config.Config, placement *topology.Map) dis
 	}
 	for _, table := range configuration.Tables {
 		described := discovery.Table{Name: table.Name, Path: table.Path.Name, Budget: table.Path.Limits.Budget, DefinitionID: table.ComputeDefinitionID()}
+		described.ShedRank = table.Path.ShedRank
 		if table.View != nil {
 			described.Definition = table.View.Fingerprint
 		}

@@ -39,7 +39,7 @@ func (h *handler) serveConnection(ctx context.Context, conn *wire.Conn) {
 	var request commit.Request
 	principal := h.env.Guard.GetPrincipal(ctx)
 	conn.LimitInput(&h.env.InputMemory, principal.CheckAnyPath)
-	reads := readserver.Server{Clock: h.env.Clock, Admission: &h.env.Admission}
+	reads := readserver.Server{Clock: h.env.Clock, Admission: &h.env.Admission, FindShedRank: h.env.FindShedRank}
 	reads.BindItems = func(items []lookup.Item, writeFloors lookup.EncodedWriteFloors) {
 		h.service.BindItems(principal, items, writeFloors)
 	}

@@ -67,7 +67,7 @@ func (a *api) serveBatchRead(c *connection) error {
 	}
 	var request readRequest
 	keys, err := request.decodeKeys(body)
-	if err != nil {
+	if err != nil || a.shedRead(c, keys) {
 		return err
 	}
 	read := a.newBatchRead()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/security"
+	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
@@ -60,7 +61,7 @@ type connection struct {
 	deadlineSetAt               time.Time
 	// turnBytes and turnRequestCount measure the pipelined input of the current turn.
 	turnBytes, turnRequestCount int
-	isShedding                  bool
+	turn                        admission.Turn
 
 	// exchange is nil while the connection is idle.
 	*exchange
@@ -179,11 +180,12 @@ func (c *connection) endRequest() {
 	c.turnRequestCount++
 	switch {
 	case !isPipelined:
-		c.turnBytes, c.turnRequestCount, c.isShedding = 0, 0, false
+		c.server.env.Admission.EndTurn(&c.turn)
+		c.turnBytes, c.turnRequestCount = 0, 0
 	case c.turnBytes-c.reader.Buffered() >= delivery.ReadBufferBytes:
 		c.flushOutput()
 		c.growReader()
-		c.isShedding = !c.server.env.Admission.AdmitBacklog(c.socket.EndTurn(), c.turnRequestCount)
+		c.server.env.Admission.StartTurn(&c.turn, c.socket.EndTurn(), c.turnRequestCount)
 		c.turnBytes, c.turnRequestCount = c.reader.Buffered(), 0
 	}
 }

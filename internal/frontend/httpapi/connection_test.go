@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -122,7 +124,8 @@ func TestSheddingRefusesOnlyPipelinedReads(t *testing.T) {
 	accepted, err := delivery.NewListener(listener, f.env.Clock, f.env.Clock.Now(), nil, nil).Accept()
 	require.NoError(t, errors.Join(err, listener.Close()))
 	ctx := descriptors.NewConnectionLimit(1).AdmitSocket(t.Context(), accepted)
-	go (&connection{server: f.server, ctx: ctx, socket: accepted.(*delivery.Conn), slot: descriptors.GetSlot(ctx), isShedding: true}).serve()
+	turn := testenv.StartShedding(f.env, 2*admission.MaxOverloadDelay)
+	go (&connection{server: f.server, ctx: ctx, socket: accepted.(*delivery.Conn), slot: descriptors.GetSlot(ctx), turn: turn}).serve()
 	client.sendText(plainGet+plainPut+plainBatch).requireReplies(`^503 .*"STALE","refusal_code":"overloaded"`, `"commit_index":2`, "^503")
 	client.sendText(plainGet).requireReplies("^200 OK 1$")
 }

@@ -25,6 +25,9 @@ const (
 )
 
 func (a *api) serveGet(c *connection, key, query []byte) error {
+	if a.shedRead(c, [][]byte{key}) {
+		return nil
+	}
 	read := a.newBatchRead()
 	defer read.release()
 	batch := &read.Batch
@@ -114,11 +117,21 @@ func convertBudget(milliseconds uint64) (time.Duration, error) {
 
 // answerKeys returns the clock reading for the labels of read.
 func (a *api) answerKeys(c *connection, read *service.Read) clock.Time {
-	if a.service.ReadResident(read) {
+	if a.service.ReadResident(read) || a.service.ShedMisses(&c.turn, read) {
 		return read.StartedAt
 	}
 	c.flushOutput()
 	return a.service.CompleteRead(c.ctx, read)
+}
+
+// shedRead reports whether it has refused a read of keys for an overload.
+func (a *api) shedRead(c *connection, keys [][]byte) bool {
+	if a.service.AdmitRead(&c.turn, keys) {
+		return false
+	}
+	c.server.shedRequests.Inc()
+	c.writeFailure(http.StatusServiceUnavailable, shedBody)
+	return true
 }
 
 func (c *connection) addMetadata(answer *lookup.Answer, label *service.Label) {

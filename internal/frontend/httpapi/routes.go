@@ -44,11 +44,6 @@ func (c *connection) serveRequest() error {
 	header := &c.request.Header
 	isGet := isKeyRoute && (header.IsGet() || c.isHead)
 	isRead := isGet || string(path) == readRoute
-	if isRead && c.isShedding {
-		c.server.shedRequests.Inc()
-		c.writeFailure(http.StatusServiceUnavailable, shedBody)
-		return nil
-	}
 	a := c.server.keyRoutes.Load()
 	if a == nil {
 		// The wait precedes the authentication, because the credentials can change during it.

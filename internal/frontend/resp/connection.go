@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 )
 
@@ -51,8 +52,8 @@ type connection struct {
 	inputMemory memory.InputReservation
 	// inputErr, once set, ends the input after the current command.
 	inputErr error
-	// isShedding says that the reads of the current input are refused for overload.
-	isShedding bool
+	// turn decides which reads of the current input are refused for overload.
+	turn admission.Turn
 	// isSingleCommand says that the current command is the whole input.
 	isSingleCommand bool
 	// isQueueFull stops the parsing of input until WaitForSpace.
@@ -135,7 +136,11 @@ func (c *connection) AcquireBuffer() []byte {
 
 // ConsumeInput implements delivery.Receiver.
 func (c *connection) ConsumeInput(byteCount int, queueingDelay time.Duration) (isFull bool, err error) {
-	c.isShedding = queueingDelay > 0 && !c.server.env.Admission.AdmitBacklog(queueingDelay, int(c.nextSequence-c.turnSequence))
+	if queueingDelay > 0 {
+		c.server.env.Admission.StartTurn(&c.turn, queueingDelay, int(c.nextSequence-c.turnSequence))
+	} else {
+		c.server.env.Admission.EndTurn(&c.turn)
+	}
 	c.turnSequence = c.nextSequence
 	c.input.data = c.input.data[:len(c.input.data)+byteCount]
 	mayHaveMoreInput := len(c.input.data) == cap(c.input.data)
@@ -300,7 +305,7 @@ func (c *connection) dispatchJob() {
 	j.acquireStorage()
 	isFirst := !c.queue.isDraining.Load()
 	j.Batch.Arena.MayBorrowValues = isFirst && c.socket.CanWriteParts()
-	isComplete := c.server.service.ReadResident(&j.Read)
+	isComplete := c.server.service.ReadResident(&j.Read) || c.server.service.ShedMisses(&c.turn, &j.Read)
 	if c.refreshError != "" && len(j.Batch.Items)+len(j.writes) > 0 {
 		c.server.recordNotifiedCommand(j.StartedAt)
 	}

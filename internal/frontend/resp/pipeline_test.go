@@ -18,6 +18,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/testing/fakecache"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/admission"
 )
 
@@ -220,9 +221,7 @@ func TestSheddingRefusesOnlyReads(t *testing.T) {
 			input += encodeCommand(strings.Split(command, " ")...)
 		}
 		const queueingDelay = 2 * admission.MaxOverloadDelay
-		for f.env.Admission.AdmitBacklog(queueingDelay, 1) {
-			time.Sleep(admission.TargetDelay)
-		}
+		testenv.StartShedding(f.env, queueingDelay)
 		go func() {
 			_, err := connection.ConsumeInput(copy(connection.AcquireBuffer(), input), queueingDelay)
 			assert.NoError(t, err)

@@ -54,7 +54,7 @@ func executeFMGet(c *connection, arguments [][]byte) error {
 }
 
 func (c *connection) addSessionRead(kind commandKind, keys [][]byte) error {
-	if c.isShedding {
+	if !c.server.service.AdmitRead(&c.turn, keys) {
 		c.shedRead(kind, len(keys))
 		return nil
 	}
@@ -63,7 +63,7 @@ func (c *connection) addSessionRead(kind commandKind, keys [][]byte) error {
 }
 
 func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) error {
-	if c.isShedding {
+	if !c.server.service.AdmitRead(&c.turn, keys) {
 		c.shedRead(kind, len(keys))
 		return nil
 	}
@@ -81,7 +81,7 @@ func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) 
 	return j.addRead(added, c.principal, keys, &options.floors)
 }
 
-// shedRead refuses a read without looking at its keys.
+// shedRead refuses a read without a lookup.
 func (c *connection) shedRead(kind commandKind, keyCount int) {
 	j := c.openJob()
 	j.shedKeyCount += keyCount
@@ -129,7 +129,7 @@ func (j *job) addRead(added command, principal *security.Principal, keys [][]byt
 func (c *connection) addGets(keys [][]byte) {
 	j := c.openReadJob(len(keys), sessionOptions)
 	start := int32(len(j.Batch.Items))
-	if !c.isShedding && j.AddKeys(c.principal, keys, &c.floorHints) == nil {
+	if !c.turn.IsMeasured() && j.AddKeys(c.principal, keys, &c.floorHints) == nil {
 		for i := range int32(len(keys)) {
 			j.commands = append(j.commands, command{kind: kindGet, isRESP3: c.isRESP3, start: start + i, end: start + i + 1})
 			j.Batch.RequestEnds = append(j.Batch.RequestEnds, int(start+i+1))

@@ -73,7 +73,9 @@ type Batch struct {
 	RequestEnds []int
 	// WriteFloors go from the Go client to a cache with the keys of views.
 	WriteFloors []WriteFloor
-	Arena       Arena
+	// HasWaitedForFloor is set by the Reader, for the ResponseHeader.
+	HasWaitedForFloor bool
+	Arena             Arena
 }
 
 // Reset empties b and keeps its memory. It invalidates the values of all earlier answers.
@@ -83,7 +85,7 @@ func (b *Batch) Reset() {
 		clear(b.Items)
 	}
 	b.Arena.Reset()
-	b.RequestHeader = RequestHeader{}
+	b.RequestHeader, b.HasWaitedForFloor = RequestHeader{}, false
 	b.Items, b.RequestEnds, b.WriteFloors = b.Items[:0], b.RequestEnds[:0], b.WriteFloors[:0]
 }
 

@@ -87,12 +87,12 @@ func (b *Batch) RetainKeys() {
 // AppendResponse encodes every answer with its age at now. held is the time from a reading taken
 // after the request arrived until now; zero is always safe.
 func (b *Batch) AppendResponse(buffer []byte, now clock.Time, held time.Duration) []byte {
-	return AppendAnswers(buffer, b.Items, now, held)
+	return AppendAnswers(buffer, b.Items, now, ResponseHeader{Held: held})
 }
 
 // AppendAnswers is Batch.AppendResponse for some items.
-func AppendAnswers(buffer []byte, items []Item, now clock.Time, held time.Duration) []byte {
-	buffer = newResponseHeader(items, held).appendTo(buffer)
+func AppendAnswers(buffer []byte, items []Item, now clock.Time, header ResponseHeader) []byte {
+	buffer = header.appendHeader(buffer, items)
 	previous := &noAnswer
 	for i := range items {
 		answer, flagsIndex := &items[i].Answer, len(buffer)
@@ -152,8 +152,8 @@ func readFlagged(decoder *codec.Decoder) (value uint64, hasField bool) {
 }
 
 // AppendRefusal encodes the response that refuses all keyCount keys, in a size that does not depend on their number.
-func AppendRefusal(buffer []byte, keyCount int, code Code, reason string) []byte {
-	buffer = AppendAnswers(buffer, nil, 0, 0)
+func AppendRefusal(buffer []byte, keyCount int, code Code, reason string, state NodeState) []byte {
+	buffer = AppendAnswers(buffer, nil, 0, ResponseHeader{NodeState: state})
 	if keyCount == 0 {
 		return buffer
 	}
@@ -167,7 +167,7 @@ var noAnswer Answer
 // Their values alias payload. visit sees no answer at or after a malformed one.
 func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit func(position int, answer Answer)) error {
 	decoder := codec.NewDecoder(payload)
-	header := readResponseHeader(&decoder)
+	header := ReadResponseHeader(&decoder)
 	answer, reason := Answer{State: StateAnswered, BlockedViews: header.blockedViews}, ""
 	for position := range answerCount {
 		flags := decoder.ReadBoundedUint(allFlags)
@@ -192,7 +192,7 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 			}
 			break
 		}
-		answer.readFields(&decoder, flags, sentAt, header.held)
+		answer.readFields(&decoder, flags, sentAt, header.Held)
 		if decoder.IsMalformed() || answer.ValidFrom > answer.AsOf || answer.Found && answer.Version == 0 {
 			return codec.ErrMalformed
 		}

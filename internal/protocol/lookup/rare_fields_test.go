@@ -13,7 +13,7 @@ import (
 
 func TestRareFieldsTakeBytesOnlyWhenSet(t *testing.T) {
 	encode := func(answer Answer) []byte {
-		response := AppendAnswers(nil, []Item{{Answer: answer}}, 0, 0)
+		response := AppendAnswers(nil, []Item{{Answer: answer}}, 0, ResponseHeader{})
 		require.NoError(t, DecodeResponse(response, 1, 0, func(_ int, actual Answer) { require.Equal(t, answer, actual) }))
 		return response
 	}
@@ -40,7 +40,7 @@ func TestAdditionsOfALaterReleaseAreSkipped(t *testing.T) {
 	require.NoError(t, batch.DecodeRequest(slices.Insert(request, flagsOffset+1, unknownField...)))
 	require.Equal(t, Batch{RequestHeader: header, Items: []Item{{Key: []byte("a:1"), Floor: 3}}}, batch)
 
-	response := slices.Insert(AppendRefusal(nil, 1, CodeCount, "a new cause"), 1, unknownField...)
+	response := slices.Insert(AppendRefusal(nil, 1, CodeCount, "a new cause", NodeState{}), 1, unknownField...)
 	var actual Answer
 	require.NoError(t, DecodeResponse(response, 1, 0, func(_ int, answer Answer) { actual = answer }))
 	require.Equal(t, Answer{State: StateRefused, Code: CodeUnavailable, Reason: "a new cause"}, actual)

@@ -7,42 +7,71 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
-// responseHeader is what a response says before its answers.
-type responseHeader struct {
-	// held is the time for which the responder had the request.
-	held time.Duration
-	// blockedViews is shared by the answered items, since one read has one index of its dataset.
-	blockedViews *keyspace.ViewSet
+// ExcessSteps is the denominator of NodeState.Excess.
+const ExcessSteps = 128
+
+// ExcessDecayInterval is how long a node without a standing queue takes to lower NodeState.Excess by one.
+const ExcessDecayInterval = 50 * time.Millisecond
+
+// NodeState is what callers compare between nodes. A healthy node has the zero value, which takes no bytes.
+// No promise depends on it.
+type NodeState struct {
+	// QueueDelay is the recent mean wait of reads in sockets and for a processor. It is zero unless a queue stands.
+	QueueDelay time.Duration
+	// Excess is the share of its reads, below ExcessSteps, that callers should send to a node with spare capacity.
+	Excess uint8
+	// IsCatchingUp says that the node passes reads to a current peer, as after a start or a pause.
+	IsCatchingUp bool
 }
 
-func newResponseHeader(items []Item, held time.Duration) responseHeader {
-	header := responseHeader{held: max(0, held)}
-	for i := range items {
-		if items[i].State == StateAnswered {
-			header.blockedViews = items[i].BlockedViews
-			break
-		}
-	}
-	return header
+// ResponseHeader is what a response says before its answers.
+type ResponseHeader struct {
+	// Held is the time from a clock reading taken after the request arrived until the ages were computed.
+	// Zero is always safe.
+	Held time.Duration
+	// HasWaitedForFloor says that the read has waited for the node's stream to reach an index.
+	HasWaitedForFloor bool
+	NodeState
+	// blockedViews is shared by the answered items, since one read has one index of its dataset.
+	blockedViews *keyspace.ViewSet
 }
 
 // The optional fields of a response.
 const (
 	tagBlockedViews codec.Tag = iota + 1
+	tagFloorWait
+	tagQueueDelay
+	tagExcess
+	tagCatchingUp
 )
 
-func (h responseHeader) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(buffer, h.held)
-	if h.blockedViews != nil {
-		buffer = codec.AppendBytesField(buffer, tagBlockedViews, h.blockedViews.Encode())
+func (h *ResponseHeader) appendHeader(buffer []byte, items []Item) []byte {
+	buffer = codec.AppendUint(buffer, max(0, h.Held))
+	for i := range items {
+		if items[i].State == StateAnswered {
+			if views := items[i].BlockedViews; views != nil {
+				buffer = codec.AppendBytesField(buffer, tagBlockedViews, views.Encode())
+			}
+			buffer = codec.AppendBoolField(buffer, tagFloorWait, h.HasWaitedForFloor)
+			break
+		}
+	}
+	if h.NodeState != (NodeState{}) {
+		buffer = codec.AppendUintField(buffer, tagQueueDelay, h.QueueDelay)
+		buffer = codec.AppendUintField(buffer, tagExcess, h.Excess)
+		buffer = codec.AppendBoolField(buffer, tagCatchingUp, h.IsCatchingUp)
 	}
 	return codec.EndFields(buffer)
 }
 
-func readResponseHeader(decoder *codec.Decoder) responseHeader {
-	header := responseHeader{held: decoder.ReadDuration()}
+// ReadResponseHeader decodes the start of a response. HasWaitedForFloor is set only if it has an answered key.
+func ReadResponseHeader(decoder *codec.Decoder) ResponseHeader {
+	header := ResponseHeader{Held: decoder.ReadDuration()}
 	if fields := decoder.ReadFields(); fields != nil {
 		header.blockedViews = keyspace.DecodeViewSet(fields.GetString(tagBlockedViews))
+		header.HasWaitedForFloor, header.IsCatchingUp = fields.GetBool(tagFloorWait), fields.GetBool(tagCatchingUp)
+		header.QueueDelay = min(fields.GetDuration(tagQueueDelay), MaxDuration)
+		header.Excess = uint8(min(fields.GetUint(tagExcess), ExcessSteps-1))
 	}
 	return header
 }

@@ -15,7 +15,8 @@ import (
 func RegisterReadService(env *environment.Environment, publisher *stream.Publisher, reader lookup.Reader) {
 	env.Server.Handle(wire.ServiceRead, func(ctx context.Context, conn *wire.Conn) {
 		conn.SetReplyMemory(&env.ReplyMemory)
-		readserver.Server{Clock: env.Clock, Admission: &env.Admission}.ServeReads(ctx, conn, reader, func(call wire.Call) {
+		reads := readserver.Server{Clock: env.Clock, Admission: &env.Admission, FindShedRank: env.FindShedRank}
+		reads.ServeReads(ctx, conn, reader, func(call wire.Call) {
 			if call.Method == wire.MethodStatus {
 				publisher.ServeStatus(call)
 			} else {

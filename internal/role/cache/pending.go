@@ -36,6 +36,8 @@ type pendingRequest struct {
 	// forwarded holds the answers of the other shards.
 	forwarded     []*lookup.Batch
 	openPartCount atomic.Int32
+	// hasWaitedForFloor becomes that of batch.
+	hasWaitedForFloor atomic.Bool
 }
 
 const usualKeyCount = 40
@@ -191,6 +193,13 @@ func (p *pendingRead) countRefusal(item *lookup.Item, codes ...lookup.Code) {
 // readNested reads batch from this cache, within the remaining time.
 func (p *pendingRead) readNested(batch *lookup.Batch) {
 	p.cache.waitForRead(p.layout, batch, p.cache.env.Clock.Now(), p.deadline)
+	p.inheritFloorWait(batch)
+}
+
+func (p *pendingRead) inheritFloorWait(nested *lookup.Batch) {
+	if nested.HasWaitedForFloor {
+		p.hasWaitedForFloor.Store(true)
+	}
 }
 
 func (p *pendingRead) computeTimeout() time.Duration {
@@ -199,6 +208,9 @@ func (p *pendingRead) computeTimeout() time.Duration {
 
 func (p *pendingRead) complete() {
 	batch := p.batch
+	if batch.HasWaitedForFloor = p.hasWaitedForFloor.Load(); batch.HasWaitedForFloor {
+		p.hasWaitedForFloor.Store(false)
+	}
 	admittedBytes := batch.Arena.GetValueBytes()
 	for _, t := range p.tables {
 		admittedBytes += t.arena.GetValueBytes()

@@ -34,6 +34,7 @@ func (t *tableRead) startComputation() {
 	}
 	r.addPostponedRows(view, p.batch, keyspace.MaxBatchKeys)
 	p.cache.startRead(p.layout, &r.inputs, p.startedAt, p.deadline, p.output, func() {
+		p.inheritFloorWait(&r.inputs)
 		r.admitRows(&t.arena)
 		if r.computeRows(view, &t.arena, maxInlineWorkBytes, false); r.computedCount == len(r.rows) && len(r.postponed) == 0 {
 			r.release()

@@ -83,6 +83,7 @@ func (t *tableRead) takeAction() {
 	}
 	switch next {
 	case actionWait:
+		p.hasWaitedForFloor.Store(true)
 		d.floors.addRead(t)
 	case actionFill:
 		if !d.queueFills(t) {

@@ -3,6 +3,7 @@
 // A growing queue does not show whether it will drain. So when the delay of a standing queue has doubled, late
 // reads are deferred, and served newest first as far as the capacity goes. After a stall or a burst they drain,
 // and with a fixed set of callers their number stays the same. Only if it keeps growing are late reads refused.
+// Reads are deferred and refused by their lookup.ShedRank, and replies ask callers to move the excess before that.
 // Streams, watermarks and commits are never shed. journal/admission.md has the measurements.
 package admission
 
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 const (
@@ -32,9 +35,11 @@ const (
 // Decision is what becomes of a read.
 type Decision uint8
 
-// A read with DecisionDefer must be passed to DeferReads.
+// A read with DecisionDefer must be passed to DeferReads. One with DecisionServeHits is refused, and passed to
+// RecordShedMiss, if it would have to wait.
 const (
 	DecisionServe Decision = iota
+	DecisionServeHits
 	DecisionDefer
 	DecisionRefuse
 )
@@ -53,6 +58,8 @@ type Controller struct {
 	// isOverloaded lasts from maxLevel to zero. Deferred reads then have a short timeout.
 	isOverloaded bool
 	deferred     deferredQueue
+	meter        excessMeter
+	ranks        rankCounts
 }
 
 // standingQueue has the mean delays of consecutive intervals that exceed MaxOverloadDelay.
@@ -65,7 +72,7 @@ type standingQueue struct {
 // measurement sums the reads of one interval.
 type measurement struct {
 	startedAt time.Time
-	// queuedCount is of those that waited over TargetDelay, and backlogCount of those of AdmitBacklog.
+	// queuedCount is of those that waited over TargetDelay, and backlogCount of those of a Turn.
 	readCount, queuedCount, backlogCount int
 	// unservedCount is that of the late reads, less the deferred ones that were served.
 	unservedCount int
@@ -78,55 +85,83 @@ func (c *Controller) GetDeferredCount() uint64 { return c.deferredCount.Load() }
 // GetRefusedCount returns the number of refused reads.
 func (c *Controller) GetRefusedCount() uint64 { return c.refusedCount.Load() }
 
-// AdmitRead decides on a read that has waited for delay in socket buffers and for a processor. One that another
-// node has too (isHedge) is shed like a late one. While no read is late it costs one atomic load.
-func (c *Controller) AdmitRead(delay time.Duration, isHedge bool) Decision {
-	if delay <= MaxOverloadDelay && !c.isMeasuring.Load() {
-		return DecisionServe
-	}
+// IsPunctual reports whether a read that has waited for delay in socket buffers and for a processor is served without
+// AdmitRead. That holds while no read is late, and costs one atomic load.
+func (c *Controller) IsPunctual(delay time.Duration) bool {
+	return delay <= MaxOverloadDelay && !c.isMeasuring.Load()
+}
+
+// AdmitRead decides on a read that is not punctual. One that another node has too (isHedge) is shed like a late one.
+func (c *Controller) AdmitRead(delay time.Duration, rank lookup.ShedRank, isHedge bool) Decision {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !isHedge {
-		c.recordReads(delay, 1, c.isLate(delay))
+	if isHedge {
+		decision := c.decideRead(lookup.MaxDuration, rank)
+		if decision == DecisionRefuse {
+			c.refusedCount.Add(1)
+		}
+		return decision
 	}
+	decision := c.decideRead(delay, rank)
+	c.recordReads(delay, 1, decision >= DecisionDefer)
+	c.ranks.arrivedCounts[rank]++
+	switch decision {
+	case DecisionDefer:
+		c.meter.shedCount++
+	case DecisionRefuse:
+		c.ranks.servedCount++
+		c.ranks.recordRefusal(rank)
+		c.recordRefusals(1)
+	default:
+		c.ranks.servedCount++
+	}
+	return decision
+}
+
+func (c *Controller) decideRead(delay time.Duration, rank lookup.ShedRank) Decision {
 	switch {
-	case c.level == 0 || !c.isLate(delay) && !isHedge:
+	case c.level == maxLevel:
+		return c.ranks.decideInOverload(delay, rank)
+	case c.level == 0 || delay <= TargetDelay || c.ranks.isProtected(delay, rank):
 		return DecisionServe
-	case c.level < maxLevel && c.deferred.byteCount < maxDeferredBytes:
+	case c.deferred.byteCount < maxDeferredBytes:
 		return DecisionDefer
 	}
-	c.refusedCount.Add(1)
 	return DecisionRefuse
 }
 
-// AdmitBacklog reports whether to serve readCount reads of a protocol whose replies keep their order, behind
-// which the socket stays full. They cannot be deferred, and the growth of their queue is hidden in the sender.
-// So they are refused once it has been standing for two intervals.
-func (c *Controller) AdmitBacklog(delay time.Duration, readCount int) bool {
-	if delay <= MaxOverloadDelay && !c.isMeasuring.Load() {
-		return true
-	}
+// RecordShedMiss counts the refusal of a read that had DecisionServeHits.
+func (c *Controller) RecordShedMiss() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.recordReads(delay, readCount, delay > MaxOverloadDelay)
-	c.current.backlogCount += readCount
-	if c.level < maxLevel || delay <= MaxOverloadDelay {
-		return true
-	}
+	c.current.unservedCount++
+	c.ranks.recordRefusal(c.ranks.marginalRank)
+	c.ranks.recordShedMisses(1)
+	c.recordRefusals(1)
+}
+
+// recordRefusals takes reads that were counted as served.
+func (c *Controller) recordRefusals(readCount int) {
 	c.refusedCount.Add(uint64(readCount))
-	return false
+	c.meter.shedCount += readCount
+	c.ranks.servedCount = max(0, c.ranks.servedCount-float64(readCount))
 }
 
-func (c *Controller) isLate(delay time.Duration) bool {
-	return delay > MaxOverloadDelay || delay > TargetDelay && c.level < maxLevel
-}
-
-func (c *Controller) recordReads(delay time.Duration, readCount int, isLate bool) {
+func (c *Controller) recordReads(delay time.Duration, readCount int, isUnserved bool) {
 	now, m := time.Now(), &c.current
+	if !c.isMeasuring.Load() {
+		c.meter.startInterval(now)
+		c.ranks = rankCounts{}
+	} else if now.Sub(c.meter.startedAt) >= lookup.ExcessDecayInterval {
+		c.meter.endInterval(now)
+		c.ranks.endInterval()
+	}
+	c.meter.readCount += readCount
+	c.meter.totalDelay += time.Duration(readCount) * delay
 	if c.level == 0 && (!c.isMeasuring.Load() || now.Sub(m.startedAt) >= delayInterval) {
 		c.judgeDelay(now)
 		*m = measurement{startedAt: now}
-		if c.isMeasuring.Store(c.firstDelay > 0 || delay > MaxOverloadDelay); !c.isMeasuring.Load() {
+		if c.isMeasuring.Store(c.firstDelay > 0 || delay > MaxOverloadDelay || c.meter.isActive()); !c.isMeasuring.Load() {
 			return
 		}
 	}
@@ -139,7 +174,7 @@ func (c *Controller) recordReads(delay time.Duration, readCount int, isLate bool
 	if delay > TargetDelay {
 		m.queuedCount += readCount
 	}
-	if isLate {
+	if isUnserved {
 		m.unservedCount += readCount
 	}
 }
@@ -162,6 +197,7 @@ func (c *Controller) judgeDelay(now time.Time) {
 		c.level, c.deferred.startedAt = firstLevel+int(min(delay/excessInterval, 1)), now
 	}
 	if c.level > 0 {
+		c.ranks.startShedding()
 		time.AfterFunc(excessInterval, c.judgeExcess)
 	}
 }

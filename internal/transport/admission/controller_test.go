@@ -37,8 +37,8 @@ func (s *modelServer) receiveRead(arrivedAt time.Time) {
 	if idleTime := time.Until(arrivedAt); idleTime > 0 {
 		s.yieldCore(idleTime)
 	}
-	switch s.controller.AdmitRead(time.Since(arrivedAt), false) {
-	case DecisionServe:
+	switch s.controller.AdmitRead(time.Since(arrivedAt), 0, false) {
+	case DecisionServe, DecisionServeHits:
 		s.finishRead(arrivedAt, true)
 		s.yieldCore(0)
 	case DecisionRefuse:
@@ -135,7 +135,7 @@ func TestQuietConnectionIsServedAndDoesNotHideOverload(t *testing.T) {
 			if i >= 500 {
 				require.LessOrEqual(t, slices.Max(s.delays), MaxOverloadDelay)
 			}
-			require.Equal(t, DecisionServe, s.controller.AdmitRead(0, false))
+			require.Equal(t, DecisionServe, s.controller.AdmitRead(0, 0, false))
 		}
 		require.Equal(t, 10, s.refusalCount)
 	})
@@ -224,9 +224,10 @@ func TestDeferredReadsHoldBoundedMemory(t *testing.T) {
 func TestOnlyLastingBacklogIsShed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var controller Controller
+		var turn Turn
 		countRefusals := func(delay, duration time.Duration) (refusalCount int) {
 			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Millisecond) {
-				if !controller.AdmitBacklog(delay, 1) {
+				if controller.StartTurn(&turn, delay, 1); !turn.AdmitRead(0) {
 					refusalCount++
 				}
 			}

@@ -107,6 +107,7 @@ func (c *Controller) removeReads(element *list.Element, isAdmitted bool) *Deferr
 		c.refusedCount.Add(uint64(reads.ReadCount))
 	} else if !reads.AreHedges {
 		c.current.unservedCount -= reads.ReadCount
+		c.ranks.servedCount += float64(reads.ReadCount)
 	}
 	return reads
 }

@@ -38,6 +38,7 @@ type Table struct {
 	Definition string        `json:"definition,omitempty"`
 	// DefinitionID goes with each key, so that no cache answers under another definition or path.
 	DefinitionID lookup.DefinitionID `json:"definition_id"`
+	ShedRank     lookup.ShedRank     `json:"shed_rank,omitempty"`
 	// AffectedPaths are the paths whose floors a write to the table raises.
 	AffectedPaths []string `json:"affected_paths"`
 }

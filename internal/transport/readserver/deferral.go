@@ -4,12 +4,29 @@ import (
 	"slices"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 // deferredCallBytes is about the memory of a deferred call without its payload.
 const deferredCallBytes = 256
+
+// decideCall looks at the keys of call only if some reads are late.
+func (c *connection) decideCall(call *wire.Call, delay time.Duration) admission.Decision {
+	if c.Admission.IsPunctual(delay) {
+		return admission.DecisionServe
+	}
+	finder := lookup.RankFinder{FindTableRank: c.FindShedRank}
+	finder.AddRequest(call.Payload)
+	return c.Admission.AdmitRead(delay, finder.Rank, call.Method == wire.MethodHedge)
+}
+
+// shedMiss refuses items, which are one call with admission.DecisionServeHits.
+func (c *connection) shedMiss(items []lookup.Item) {
+	lookup.RefuseRequest(items, lookup.CodeOverloaded, admission.RefusalReason)
+	c.Admission.RecordShedMiss()
+}
 
 // deferCall gathers late calls into groups of about groupKeyLimit.
 func (r *responder) deferCall(call wire.Call, keyCount int) {

@@ -84,7 +84,9 @@ func refusePendingItems(items []lookup.Item, reason string) {
 func (p *pendingCall) sendReply() {
 	now := p.responder.Clock.Now()
 	p.Reply(func(buffer []byte) []byte {
-		return p.batch.AppendResponse(p.batch.Arena.FitValues(buffer, p.batch.Items), now, now.Sub(p.receivedAt))
+		return lookup.AppendAnswers(p.batch.Arena.FitValues(buffer, p.batch.Items), p.batch.Items, now, lookup.ResponseHeader{
+			Held: now.Sub(p.receivedAt), HasWaitedForFloor: p.batch.HasWaitedForFloor, NodeState: p.responder.Admission.GetState(),
+		})
 	})
 	p.responder.pendingCount.Add(-1)
 	p.inputMemory.Resize(0)

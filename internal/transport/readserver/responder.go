@@ -34,6 +34,8 @@ const (
 type Server struct {
 	Clock     clock.Clock
 	Admission *admission.Controller
+	// FindShedRank is a lookup.RankFinder.FindTableRank.
+	FindShedRank func(tableName []byte) lookup.ShedRank
 	// BindItems, unless it is nil, gets each request before the Reader does. Only then may one carry write floors.
 	BindItems func([]lookup.Item, lookup.EncodedWriteFloors)
 }
@@ -111,6 +113,8 @@ type groupedCall struct {
 	wire.Call
 	start, end int
 	timeout    time.Duration
+	// shedsMiss stands for admission.DecisionServeHits.
+	shedsMiss bool
 }
 
 var callGroupPool = sync.Pool{New: func() any { return new(callGroup) }}
@@ -136,7 +140,7 @@ func (r *responder) admitCall(call wire.Call) {
 	if r.group == nil {
 		r.groupStartedAt = time.Now()
 	}
-	r.addCall(call, r.Admission.AdmitRead(r.groupStartedAt.Sub(call.ArrivedAt), call.Method == wire.MethodHedge))
+	r.addCall(call, r.decideCall(&call, r.groupStartedAt.Sub(call.ArrivedAt)))
 }
 
 func (r *responder) addCall(call wire.Call, decision admission.Decision) {
@@ -147,12 +151,12 @@ func (r *responder) addCall(call wire.Call, decision admission.Decision) {
 		return
 	}
 	if decision == admission.DecisionRefuse {
-		refuseCall(call, keyCount, lookup.CodeOverloaded, admission.RefusalReason)
+		r.refuseCall(call, keyCount, lookup.CodeOverloaded, admission.RefusalReason)
 		return
 	}
 	timeout := cmp.Or(header.Timeout, lookup.MaxDuration) - r.groupStartedAt.Sub(call.ArrivedAt)
 	if timeout <= 0 {
-		refuseCall(call, keyCount, lookup.CodeDeadlineExceeded, "the timeout of the read ended while it waited in the node's queue")
+		r.refuseCall(call, keyCount, lookup.CodeDeadlineExceeded, "the timeout of the read ended while it waited in the node's queue")
 		return
 	}
 	header.Timeout = 0
@@ -181,7 +185,9 @@ func (r *responder) addCall(call wire.Call, decision admission.Decision) {
 		r.BindItems(batch.Items[start:], writeFloors)
 	}
 	batch.EndRequest()
-	r.group.calls = append(r.group.calls, groupedCall{Call: call, start: start, end: len(batch.Items), timeout: timeout})
+	r.group.calls = append(r.group.calls, groupedCall{
+		Call: call, start: start, end: len(batch.Items), timeout: timeout, shedsMiss: decision == admission.DecisionServeHits,
+	})
 }
 
 func (r *responder) startNextGroup() {
@@ -203,8 +209,10 @@ func (r *responder) flushHeldReplies(now time.Time) {
 	}
 }
 
-func refuseCall(call wire.Call, keyCount int, code lookup.Code, reason string) {
-	call.ReplyInline(func(buffer []byte) []byte { return lookup.AppendRefusal(buffer, keyCount, code, reason) })
+func (r *responder) refuseCall(call wire.Call, keyCount int, code lookup.Code, reason string) {
+	call.ReplyInline(func(buffer []byte) []byte {
+		return lookup.AppendRefusal(buffer, keyCount, code, reason, r.Admission.GetState())
+	})
 }
 
 func (r *responder) answerGroup() {
@@ -215,12 +223,15 @@ func (r *responder) answerGroup() {
 	}
 	r.reader.ReadResident(&g.batch)
 	g.reopenOversizeItems()
-	now := r.Clock.Now()
+	now, header := r.Clock.Now(), lookup.ResponseHeader{NodeState: r.Admission.GetState()}
 	for _, call := range g.calls {
 		items := g.batch.Items[call.start:call.end]
+		if call.shedsMiss && lookup.HasPendingItem(items) {
+			r.shedMiss(items)
+		}
 		if !lookup.HasPendingItem(items) || !r.startPendingCall(g, call, now) {
 			call.ReplyInline(func(buffer []byte) []byte {
-				return lookup.AppendAnswers(g.batch.Arena.FitValues(buffer, items), items, now, 0)
+				return lookup.AppendAnswers(g.batch.Arena.FitValues(buffer, items), items, now, header)
 			})
 		}
 	}
