@@ -70,6 +70,8 @@ type Environment struct {
 	Settings atomic.Pointer[Settings]
 	// SettingsVersion is stored after Config and Guard have its settings. The node uses no watermark of a later one.
 	SettingsVersion *watch.Value[freshness.SettingsVersion]
+	// SettingsRequests is signaled for each watermark of a later version. It has a buffer of one, or is nil.
+	SettingsRequests chan struct{}
 	// InjectedLag delays every change and watermark that the node receives. It is zero without faults.
 	InjectedLag *watch.Value[time.Duration]
 

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
@@ -46,11 +47,14 @@ type Follower struct {
 	// receivedPosition is the position that the Sink will have once the queue is empty.
 	receivedPosition atomic.Uint64
 	hasConflict      atomic.Bool
+	// advancedAt is the clock.Time of the last frame with a new position or watermark.
+	advancedAt atomic.Int64
 	// These belong to the current subscription. hasAge says that the Tracker has a watermark, or will once the
 	// queue is empty. discardedAt is the latest cutoff of the Validity for which the watermarks were discarded.
-	hasAge         bool
-	discardedAt    freshness.Moment
-	upstreamClocks map[string]*upstreamClock
+	hasAge          bool
+	discardedAt     freshness.Moment
+	newestWatermark freshness.Watermark
+	upstreamClocks  map[string]*upstreamClock
 }
 
 // NewFollower returns a Follower that is idle until Run.
@@ -75,6 +79,15 @@ func (f *Follower) buildRequest() Request {
 		usesBypass(f.host.Self.Role)
 	request.IsStale = request.IsBypass && f.Tracker.Load().ComputeAge(f.host.Clock.Now()) > request.Budget
 	return request
+}
+
+// MeasureStall returns the time since a new position or watermark has arrived. It is zero before the first, and
+// if f is nil.
+func (f *Follower) MeasureStall(now clock.Time) time.Duration {
+	if f == nil || f.advancedAt.Load() == 0 {
+		return 0
+	}
+	return now.Sub(clock.Time(f.advancedAt.Load()))
 }
 
 // GetUpstream returns the node of the current subscription, or nil.

@@ -331,9 +331,9 @@ type exhaustedLimiter struct{}
 func (exhaustedLimiter) CheckCapacity(time.Duration, bool) error { return nil }
 
 func (exhaustedLimiter) OpenThrottle(time.Duration) (stream.Throttle, func()) {
-	return func(ctx context.Context, _ int) error {
+	return func(ctx context.Context, _ int) (bool, error) {
 		<-ctx.Done()
-		return ctx.Err()
+		return true, ctx.Err()
 	}, func() {}
 }
 
@@ -390,9 +390,10 @@ type slowLimiter struct{ bytesPerSecond int }
 func (slowLimiter) CheckCapacity(time.Duration, bool) error { return nil }
 
 func (l slowLimiter) OpenThrottle(time.Duration) (stream.Throttle, func()) {
-	return func(ctx context.Context, byteCount int) error {
-		watch.Sleep(ctx, time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond))
-		return ctx.Err()
+	return func(ctx context.Context, byteCount int) (bool, error) {
+		delay := time.Duration(byteCount) * time.Second / time.Duration(l.bytesPerSecond)
+		watch.Sleep(ctx, delay)
+		return delay > 2*time.Millisecond, ctx.Err()
 	}, func() {}
 }
 

@@ -134,7 +134,12 @@ type update struct {
 	// isVerified is false if the publisher's own age may omit a freeze of a node above it.
 	isVerified bool
 	echo       freshness.Echo
+	// isLimited says that the frame has waited for the BandwidthLimiter.
+	isLimited bool
 }
+
+// tagLimited carries update.isLimited.
+const tagLimited codec.Tag = 1
 
 func (u *update) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.segment.From), u.segment.Through)
@@ -142,7 +147,7 @@ func (u *update) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(u.settings.AppendTo(codec.AppendUint(buffer, u.wallTime)), u.isVerified)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.ProbeSentAt), u.echo.Held)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed)
-	return append(codec.EndFields(buffer), u.segment.Changes...)
+	return append(codec.EndFields(codec.AppendBoolField(buffer, tagLimited, u.isLimited)), u.segment.Changes...)
 }
 
 // decodeUpdate returns an update whose changes alias payload, and are not validated.
@@ -154,7 +159,7 @@ func decodeUpdate(payload []byte) (u update, err error) {
 	u.settings, u.isVerified = freshness.ReadSettingsVersion(&decoder), decoder.ReadBool()
 	u.echo.ProbeSentAt, u.echo.Held = clock.Time(decoder.ReadUint()), decoder.ReadDuration()
 	u.echo.Age, u.echo.Elapsed = decoder.ReadDuration(), decoder.ReadDuration()
-	decoder.SkipFields()
+	u.isLimited = decoder.ReadFields().GetBool(tagLimited)
 	u.segment.Changes = decoder.ReadRemaining()
 	return u, decoder.Finish()
 }

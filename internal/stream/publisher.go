@@ -43,8 +43,8 @@ type Feed interface {
 	OpenSnapshot(filter change.Filter) (change.Snapshot, error)
 }
 
-// Throttle blocks until byteCount more bytes may be sent.
-type Throttle func(ctx context.Context, byteCount int) error
+// Throttle blocks until byteCount more bytes may be sent, and reports whether it had to.
+type Throttle func(ctx context.Context, byteCount int) (hasWaited bool, err error)
 
 // BandwidthLimiter restricts the subscriptions that have Request.IsBypass.
 type BandwidthLimiter interface {
@@ -149,6 +149,8 @@ type publication struct {
 	sentLineage freshness.LineagePoint
 	// hasCaughtUp exempts the frames from the bulk limiter, so they never wait behind a snapshot.
 	hasCaughtUp bool
+	// hasWaited is the last result of throttle.
+	hasWaited bool
 }
 
 type receivedProbe struct {
@@ -260,7 +262,7 @@ func (s *publication) waitForBandwidth(ctx context.Context, byteCount int) (err 
 	}
 	if err == nil && s.throttle != nil {
 		notice := time.AfterFunc(throttleNoticeDelay, func() { _ = s.conn.Send(kindThrottled, nil) })
-		err = s.throttle(ctx, byteCount)
+		s.hasWaited, err = s.throttle(ctx, byteCount)
 		notice.Stop()
 	}
 	if err == nil {

@@ -21,8 +21,6 @@ const (
 	catchUpDuration = time.Second
 	// minImprovement is how much younger a healthy candidate must be than an unhealthy upstream.
 	minImprovement = 50 * time.Millisecond
-	// starvationBackoff is how long a bypass stream that has lacked bandwidth does not return to a member.
-	starvationBackoff = time.Minute
 )
 
 // streamState is a selector's input: one Follower at one instant.
@@ -38,6 +36,12 @@ type streamState struct {
 	isSilent, isThrottled bool
 	// hasSlowHandshake says that the upstream has not accepted the subscription within slowHandshakeDelay.
 	hasSlowHandshake bool
+	// demandAge is that of the oldest open demand, or zero. isBlocked says that it is open on a stream that has
+	// had no new position or watermark for stallTimeout.
+	demandAge time.Duration
+	isBlocked bool
+	// Since the last comparison, a demand has been late, or a frame has waited for bandwidth.
+	hasLateDemand, isLimited bool
 }
 
 // selector chooses the upstream of a Follower. It is a pure state machine.
@@ -58,7 +62,12 @@ type selector struct {
 	catchUpEndsAt time.Time
 	returnedAt    time.Time
 	returnDelay   time.Duration
-	starvedAt     time.Time
+
+	isComparing        bool
+	comparedAt         time.Time
+	comparisonInterval time.Duration
+	// winner is the comparison whose candidate replaces the upstream, or nil.
+	winner *comparison
 }
 
 func (s *selector) getThreshold() time.Duration { return ComputeLagThreshold(s.budget) }
@@ -66,7 +75,7 @@ func (s *selector) getThreshold() time.Duration { return ComputeLagThreshold(s.b
 func (s *selector) computeAge(o *observation) time.Duration { return o.Moment.ComputeAge(s.reading) }
 
 func (s *selector) isYoung(o *observation) bool {
-	return o != nil && s.computeAge(o) <= s.getThreshold() && (o != s.current || !s.isSilent)
+	return o != nil && s.computeAge(o) <= s.getThreshold() && (o != s.current || !s.isSilent && !s.isBlocked)
 }
 
 func (s *selector) isStopped() bool { return s.now.Sub(s.advancedAt) > s.getThreshold()-pollInterval }
@@ -106,6 +115,7 @@ func (s *selector) canContinue(o *observation) bool {
 
 // selectUpstream updates s.current, and reports whether it has changed.
 func (s *selector) selectUpstream(state streamState) bool {
+	defer func() { s.winner = nil }()
 	if state.position != s.position {
 		s.advancedAt = state.now
 	}
@@ -130,20 +140,16 @@ func (s *selector) selectUpstream(state streamState) bool {
 		return false
 	}
 	if s.current != nil {
-		if s.isReturnDue(selected) {
-			s.returnedAt, s.returnDelay = s.now, min(2*s.returnDelay, maxReturnDelay)
-		} else if s.isStarved() {
-			s.starvedAt = s.now
-		}
-		if s.isThrottled {
-			s.current.throttledIndex = s.position + 1
-		}
-		s.current.discardStatus()
+		s.leaveUpstream(selected)
 	}
 	if s.isYoung(selected) {
 		s.unhealthyAt = time.Time{}
 	}
-	s.current, s.isSilent, s.peakAge, s.catchUpEndsAt = selected, false, 0, time.Time{}
+	s.current, s.peakAge, s.catchUpEndsAt, selected.isOnProbation = selected, 0, time.Time{}, false
+	s.isSilent, s.isBlocked, s.hasLateDemand, s.isLimited, s.demandAge = false, false, false, false, 0
+	for _, o := range s.observations {
+		o.leadSum = 0
+	}
 	return true
 }
 
@@ -162,7 +168,7 @@ func (s *selector) updateHysteresis() {
 	}
 	for _, o := range s.observations[:s.current.rank] {
 		age := s.computeAge(o)
-		if isAcceptable := age <= threshold*4/5 || upstreamAge > threshold && age-threshold/2 <= upstreamAge; !isAcceptable || !o.HasLog {
+		if isAcceptable := age <= threshold*4/5 || upstreamAge > threshold && age-threshold/2 <= upstreamAge; !isAcceptable || !o.HasLog || s.isAvoided(o) {
 			o.acceptableSince = time.Time{}
 		} else if o.acceptableSince.IsZero() {
 			o.acceptableSince = o.repliedAt
@@ -171,8 +177,12 @@ func (s *selector) updateHysteresis() {
 }
 
 func (s *selector) isReturnDue(o *observation) bool {
-	return o.rank < s.current.rank && s.current.Position <= s.position && s.now.Sub(s.starvedAt) > starvationBackoff &&
-		!o.acceptableSince.IsZero() && o.repliedAt.Sub(o.acceptableSince) >= s.returnDelay
+	delay := s.returnDelay
+	if o.isOnProbation {
+		delay = max(delay, probationDuration)
+	}
+	return o.rank < s.current.rank && s.current.Position <= s.position &&
+		!o.acceptableSince.IsZero() && o.repliedAt.Sub(o.acceptableSince) >= delay
 }
 
 // selectContinuing returns the best of the upstream and the candidates that can continue, or nil.
@@ -193,7 +203,7 @@ func (s *selector) isBetter(o, best *observation) bool {
 	if best == s.current {
 		// No node is younger than a paused leader until its successor commits, and a connection takes round trips.
 		replacesSilentNode := s.isSilent && !s.isThrottled && o.Node.Role == topology.RoleSource && best.Node.Role == o.Node.Role && !s.isClearlyYounger(best, o)
-		if s.isReturnDue(o) || replacesSilentNode {
+		if s.isReturnDue(o) || replacesSilentNode || s.winner != nil && s.winner.candidate == o {
 			return true
 		}
 		// After a fleet-wide lag or an outage, the first node to catch up would otherwise draw every region's streams.
@@ -202,7 +212,8 @@ func (s *selector) isBetter(o, best *observation) bool {
 		}
 	}
 	// When the source fails, its last changes have reached only some nodes, and sessions hold floors on them.
-	hasLastChanges := s.isStopped() && o.isStopped && !s.isYoung(best) && o.Position > max(s.position, best.Position)
+	hasLastChanges := (s.isBlocked || s.isStopped() && o.isStopped) && (!s.isYoung(best) || s.isBlocked) &&
+		o.Position > max(s.position, best.Position)
 	return hasLastChanges || s.isClearlyYounger(o, best)
 }
 

@@ -33,6 +33,7 @@ const (
 // subscription is one connection, seen from downstream.
 type subscription struct {
 	*Follower
+	ctx    context.Context
 	cancel context.CancelFunc
 	// budget is that of the request.
 	budget time.Duration
@@ -58,6 +59,12 @@ type subscription struct {
 	receiverStatus atomic.Pointer[receiverStatus]
 	isThrottled    atomic.Bool
 	isConnected    atomic.Bool
+	// oldestDemand is the first that was sent since the previous one closed, or nil.
+	oldestDemand atomic.Pointer[freshness.Demand]
+	awaited      atomic.Pointer[awaitedPosition]
+	// These are the fields of streamState. The receiver signals wakeups when it sets one.
+	hasLateDemand, isLimited atomic.Bool
+	wakeups                  chan struct{}
 }
 
 // receiverStatus is what the receiver tells the supervisor.
@@ -81,13 +88,14 @@ func (f *Follower) startSubscription(ctx context.Context, upstream topology.Node
 	s := &subscription{Follower: f, budget: request.Budget, ended: make(chan struct{}), probeRequests: make(chan struct{}, 1), nextFrom: request.From}
 	s.clock = f.findUpstreamClock(upstream.Name)
 	s.receiverStatus.Store(&receiverStatus{})
-	ctx, s.cancel = context.WithCancel(ctx)
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.wakeups = make(chan struct{}, 1)
 	s.markBusy(idleTimeout)
 	f.upstream.Store(&upstream)
 	go func() {
 		defer close(s.ended)
 		defer f.upstream.Store(nil)
-		s.err = s.run(ctx, upstream, &request)
+		s.err = s.run(s.ctx, upstream, &request)
 		if s.resetIndex != 0 {
 			f.queue.push(event{kind: kindFailure}, 0)
 		}
@@ -125,8 +133,13 @@ func (s *subscription) run(ctx context.Context, upstream topology.Node, request 
 func (s *subscription) sendDemands(ctx context.Context) {
 	for {
 		requested, changed := s.Tracker.WatchDemand()
-		if requested.IsOpenAt(s.getReceivedPosition()) && (s.sendProbe(requested.Index) != nil || !watch.Sleep(ctx, minDemandInterval)) {
-			return
+		if position := s.getReceivedPosition(); requested.IsOpenAt(position) {
+			if oldest := s.oldestDemand.Load(); oldest == nil || !oldest.IsOpenAt(position) {
+				s.oldestDemand.Store(new(requested))
+			}
+			if s.sendProbe(requested.Index) != nil || !watch.Sleep(ctx, minDemandInterval) {
+				return
+			}
 		}
 		select {
 		case <-s.conn.Closed():
@@ -165,6 +178,7 @@ func (s *subscription) receiveFrame() error {
 	}
 	reported := received.watermark
 	reported.Moment = reported.Moment.GetNominal()
+	s.recordAdvance(received.segment.Through, reported, now)
 	if received.kind == kindResetBegin {
 		s.spool = &spool{createFile: s.host.CreateSpoolFile,
 			newest: change.Segment{From: s.resetIndex, Through: s.resetIndex}}
@@ -189,9 +203,38 @@ func (s *subscription) receiveFrame() error {
 	return err
 }
 
+// recordAdvance precedes enqueueEvent.
+func (s *subscription) recordAdvance(position freshness.CommitIndex, watermark freshness.Watermark, now clock.Time) {
+	if position > s.getReceivedPosition() {
+		s.advancedAt.Store(int64(now))
+	}
+	if newest := s.newestWatermark; watermark.Moment > newest.Moment && watermark.ID != newest.ID {
+		// The last watermark before a stall can wait upstream for a keep-alive frame, so it counts only with its gain.
+		gain := min(time.Duration(watermark.Moment-newest.Moment), time.Hour)
+		advancedAt := max(clock.Time(s.advancedAt.Load()).Add(gain), now.Add(-keepAliveInterval))
+		s.newestWatermark = watermark
+		s.advancedAt.Store(int64(min(advancedAt, now)))
+	}
+}
+
 func (s *subscription) enqueueEvent(received event, wait time.Duration) {
 	s.queue.push(received, wait)
-	s.receivedPosition.Store(uint64(max(received.segment.Through, s.getReceivedPosition())))
+	position := max(received.segment.Through, s.getReceivedPosition())
+	s.receivedPosition.Store(uint64(position))
+	if awaited := s.awaited.Load(); awaited != nil && position >= awaited.index && s.awaited.CompareAndSwap(awaited, nil) {
+		awaited.arrivals <- time.Now().Add(-wait)
+	}
+	if oldest := s.oldestDemand.Load(); oldest != nil && position >= oldest.Index {
+		if s.oldestDemand.CompareAndSwap(oldest, nil); oldest.ComputeAge()-wait > leadMargin {
+			s.notifySupervisor(&s.hasLateDemand)
+		}
+	}
+}
+
+func (s *subscription) notifySupervisor(condition *atomic.Bool) {
+	if !condition.Swap(true) {
+		watch.SendSignal(s.wakeups)
+	}
 }
 
 func (s *subscription) waitForApplier() error {
@@ -239,6 +282,9 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 	}
 	if err := s.followLineage(&frame); err != nil {
 		return event{}, err
+	}
+	if frame.isLimited {
+		s.notifySupervisor(&s.isLimited)
 	}
 	decoded, isResetting := event{kind: kind, sendTime: frame.echo.Elapsed}, s.resetIndex != 0
 	switch {

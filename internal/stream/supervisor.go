@@ -31,6 +31,7 @@ type supervisor struct {
 	replies              chan func()
 	placement            *topology.Map
 	listedAt, reportedAt time.Time
+	pauses               watch.PauseDetector
 	// leftHandshakeAt is when a subscription that had not connected was last replaced.
 	leftHandshakeAt time.Time
 	// throttleTimeout is the timeout of a frame that waits for bandwidth at throttledPosition, or zero.
@@ -59,15 +60,19 @@ func (s *supervisor) run(ctx context.Context) error {
 				candidate := polled.Node
 				calls.Go(func() { s.pollCandidate(ctx, polled, candidate) })
 			}
+			if compared, isDue := s.selector.selectComparison(); isDue {
+				s.startComparison(ctx, &calls, compared)
+			}
 		}
-		var ended <-chan struct{}
-		timer.Reset(delay)
+		var ended, wakeups <-chan struct{}
+		timer.Reset(s.pauses.ExpectWakeup(delay))
 		if s.subscription != nil {
-			ended = s.subscription.ended
+			ended, wakeups = s.subscription.ended, s.subscription.wakeups
 		}
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
+		case <-wakeups:
 		case recordStatus := <-s.replies:
 			recordStatus()
 		case <-ended:
@@ -100,8 +105,13 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 	state = streamState{now: time.Now(), reading: s.host.Clock.Now(), budget: s.host.GetTightestBudget()}
 	if s.subscription != nil {
 		received := s.subscription.receiverStatus.Load()
-		silence := state.reading.Sub(received.lastFrameAt)
+		silence := s.pauses.DiscountPauses(state.reading.Sub(received.lastFrameAt))
 		state.watermark, state.isThrottled = received.watermark, s.subscription.isThrottled.Load()
+		// After a pause of this node, the newer watermarks are still in the socket.
+		if age := state.watermark.Moment.ComputeAge(state.reading); age != freshness.UnknownAge {
+			state.watermark.Moment += freshness.Moment(age - s.pauses.DiscountPauses(age))
+		}
+		s.observeDemands(&state)
 		state.isSilent = silence > stallTimeout || state.isThrottled
 		if silence > stallTimeout {
 			// A host that has rebooted resets the connection only when it receives something.
@@ -124,6 +134,32 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 	}
 	state.position = s.getReceivedPosition()
 	return state, isBusy
+}
+
+func (s *supervisor) observeDemands(state *streamState) {
+	state.hasLateDemand, state.isLimited = s.subscription.hasLateDemand.Load(), s.subscription.isLimited.Load()
+	if oldest := s.subscription.oldestDemand.Load(); oldest != nil && oldest.IsOpenAt(s.getReceivedPosition()) {
+		state.demandAge = s.pauses.DiscountPauses(oldest.ComputeAge())
+		state.isBlocked = s.pauses.DiscountPauses(s.MeasureStall(state.reading)) > stallTimeout
+	}
+}
+
+func (s *supervisor) startComparison(ctx context.Context, calls *sync.WaitGroup, compared *observation) {
+	current := s.subscription
+	current.hasLateDemand.Store(false)
+	current.isLimited.Store(false)
+	if compared == nil {
+		return
+	}
+	candidate := compared.Node
+	result := comparison{upstream: s.selector.current, candidate: compared, isLimited: s.selector.isLimited}
+	calls.Go(func() {
+		current.compareCandidate(current.ctx, candidate, &result)
+		select {
+		case s.replies <- func() { s.selector.recordComparison(result, time.Now()) }:
+		case <-ctx.Done():
+		}
+	})
 }
 
 func (s *supervisor) updateSubscription(ctx context.Context, state streamState) error {

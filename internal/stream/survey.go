@@ -27,6 +27,7 @@ type observation struct {
 	Candidate
 	// Status is zero unless the candidate has answered the latest call of this search.
 	Status
+	comparisonState
 	rank int
 	// replyCount includes failed calls.
 	replyCount int
@@ -73,6 +74,10 @@ func (s *selector) recordStatus(o *observation, status Status, now time.Time) {
 		s.polledAt = time.Time{}
 	}
 	o.isStopped = status.Position == o.Position
+	if latency := status.receivedAt.Sub(status.echo.ProbeSentAt); status.Position > 0 {
+		o.recordLatency(latency)
+		s.checkProbation(o, latency)
+	}
 	isOutage := o.replyCount > 0 && s.now.Sub(s.searchStartedAt) > s.budget && !slices.ContainsFunc(s.observations, s.isYoung)
 	o.Status, o.isPending, o.repliedAt = status, false, now
 	if o.wasYoung = o.HasLog && s.isYoung(o); o.wasYoung && isOutage && s.self.Role != topology.RoleGateway {
@@ -134,6 +139,8 @@ func (s *selector) isSurveyComplete() bool {
 func (s *selector) computePollInterval() time.Duration {
 	limit := pollInterval
 	switch {
+	case s.isHealthy() && slices.ContainsFunc(s.observations[:s.current.rank], s.isPassingProbation):
+		return probationPollInterval
 	case s.isHealthy():
 		return pollInterval
 	case (s.current == nil || !s.gapSince.IsZero()) && !s.isSurveyComplete():
@@ -157,7 +164,7 @@ func (s *selector) selectPoll() (selected *observation, delay time.Duration) {
 	}
 	computePriority := func(o *observation) time.Duration { return s.now.Sub(o.askedAt) / time.Duration(o.rank+1) }
 	for _, o := range observations {
-		if o.isPending || !s.mayPoll(o) {
+		if o.isPending || !s.mayPoll(o) || s.isHealthy() && s.isAvoided(o) {
 			continue
 		}
 		// A second reply shows whether a higher position has stopped too.

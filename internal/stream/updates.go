@@ -154,7 +154,7 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 			Age:         s.watermark.Moment.ComputeAge(now),
 			Elapsed:     max(0, now.Sub(s.startedAt)),
 		}}
-	frame.wallTime = s.watermark.WallTime
+	frame.wallTime, frame.isLimited = s.watermark.WallTime, s.hasWaited
 	frame.settings, frame.isVerified = s.watermark.Settings, s.watermark.Moment.IsVerified()
 	if s.Validity.isVoid(&s.watermark) {
 		frame.echo.Age = freshness.UnknownAge

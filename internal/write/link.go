@@ -6,6 +6,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -78,9 +79,9 @@ func (l *link) sendPing(now clock.Time) {
 }
 
 // checkLiveness pings a silent link, and closes a dead one.
-func (l *link) checkLiveness(now clock.Time) {
+func (l *link) checkLiveness(now clock.Time, pauses *watch.PauseDetector) {
 	switch {
-	case l.isPinging && now.Sub(max(l.pingSentAt, l.receivedAt)) >= pingTimeout:
+	case l.isPinging && pauses.DiscountPauses(now.Sub(max(l.pingSentAt, l.receivedAt))) >= pingTimeout:
 		l.conn.CloseWithCause(errPingTimeout)
 	case now.Sub(l.receivedAt) >= idlePingDelay, l.unansweredCount > 0 && now.Sub(max(l.busySince, l.receivedAt)) >= busyPingDelay:
 		l.sendPing(now)

@@ -51,6 +51,7 @@ type uplink struct {
 	probedLinks                    map[string]*link
 	route                          route
 	selectedAt, stepAt, nextSendAt clock.Time
+	pauses                         watch.PauseDetector
 }
 
 func newUplink(env *environment.Environment, onReply func(*attemptReply)) *uplink {
@@ -148,10 +149,10 @@ func (u *uplink) beginStep(now clock.Time, isBusy bool) bool {
 		delay = watch.ComputeTickDelay(u.env.Self.Name, idleStepInterval)
 	}
 	u.stepAt = math.MaxInt64
-	u.scheduleStep(now.Add(delay), now)
+	u.scheduleStep(now.Add(u.pauses.ExpectWakeup(delay)), now)
 	var term uint64
 	for _, l := range u.links {
-		l.checkLiveness(now)
+		l.checkLiveness(now, &u.pauses)
 		term = max(term, l.status.term)
 	}
 	var selected route

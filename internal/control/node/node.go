@@ -224,9 +224,9 @@ func newEnvironment(options Options, self topology.Node) *environment.Environmen
 		VolatileFileSystem: options.VolatileFileSystem, VolatileDirectory: options.VolatileDirectory,
 		Config: watch.NewValue(options.Config), Topology: watch.NewValue(options.Topology),
 		FileSourceNames: listSourceNames(options.Topology), ProcessStartedAt: options.ProcessStartedAt,
-		SettingsVersion: watch.NewValue(freshness.SettingsVersion{}),
-		InjectedLag:     watch.NewValue(time.Duration(0)),
-		Logger:          endpoint.Logger, Metrics: options.Metrics,
+		SettingsVersion: watch.NewValue(freshness.SettingsVersion{}), SettingsRequests: make(chan struct{}, 1),
+		InjectedLag: watch.NewValue(time.Duration(0)),
+		Logger:      endpoint.Logger, Metrics: options.Metrics,
 	}
 }
 

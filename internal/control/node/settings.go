@@ -139,6 +139,7 @@ func (n *node) startSettings() {
 		n.startTask(service.Authority.Run)
 	} else {
 		n.startTask(n.settings.Verify)
+		n.startTask(n.settings.FetchOnRequest)
 	}
 	if n.options.AllowsRestart {
 		service.Restart = n.restart

@@ -93,6 +93,38 @@ func (s *Store) Verify(ctx context.Context) {
 	}
 }
 
+// FetchOnRequest answers Environment.SettingsRequests until ctx ends. A request shows that the watch has failed, so
+// it asks the upstream of the base stream, which has had that version, and two other nodes concurrently.
+func (s *Store) FetchOnRequest(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for delay, fetchedAt := minRetryDelay, (time.Time{}); ; delay = min(2*delay, maxRetryDelay) {
+		select {
+		case <-s.env.SettingsRequests:
+		case <-ctx.Done():
+			return
+		}
+		if time.Since(fetchedAt) > 2*maxRetryDelay {
+			delay = minRetryDelay
+		}
+		upstreamName := ""
+		if upstream := s.env.Freezes.Upstream.Load(); upstream != nil {
+			upstreamName = upstream.Name
+			calls.Go(func() { s.fetchOnce(ctx, *upstream) })
+		}
+		for range startupUpstreamCount - 1 {
+			calls.Go(func() { s.fetchFromRandomNode(ctx, upstreamName) })
+		}
+		fetchedAt = time.Now()
+		watch.Sleep(ctx, delay)
+		// A request from before the replies is obsolete. Otherwise the next watermark repeats it.
+		select {
+		case <-s.env.SettingsRequests:
+		default:
+		}
+	}
+}
+
 // Follow keeps the Store up to date from other nodes until ctx ends.
 func (s *Service) Follow(ctx context.Context) {
 	store, retryDelay := s.Store, minRetryDelay

@@ -29,6 +29,9 @@ func (d Demand) IsOpenAt(position CommitIndex) bool {
 	return d.Index > position && time.Since(d.recordedAt) < demandLifetime
 }
 
+// ComputeAge returns the time since d started.
+func (d Demand) ComputeAge() time.Duration { return time.Since(d.recordedAt) }
+
 // RequestPosition asks every layer upstream to pass index on without delay. It does not block.
 func (t *Tracker) RequestPosition(index CommitIndex) {
 	isNew := func() bool {

@@ -29,7 +29,7 @@ type Client struct {
 	updateRequests chan struct{}
 	// refusals holds the result of FindRefusal for each path that has one.
 	refusals atomic.Pointer[map[string]refusal]
-	// sourceHealth classifies computeSourceAge.
+	// sourceHealth classifies computeSourceAge, and has the result of reachesQuorum.
 	sourceHealth *watch.Value[health]
 
 	sentCount, coalescedCount, noTokenCount, noMemberCount prometheus.Counter
@@ -39,6 +39,9 @@ type Client struct {
 	links       []*link
 	classes     map[string]*classDemand
 	activeUntil time.Time
+	// probesUntil ends the probes of ProbeQuorum.
+	probesUntil time.Time
+	pauses      watch.PauseDetector
 	// granted is closed and replaced when tokens arrive.
 	granted chan struct{}
 	// placement has memberCount members, and holderCount nodes that hold their tokens.
@@ -95,13 +98,14 @@ func (c *Client) update() time.Duration {
 	c.abandonSilentLinks(now)
 	c.updateDemands(now)
 	c.publishRefusals(now)
-	if current := classifyAge(c.computeSourceAge(now)); current != c.sourceHealth.Load() {
+	current := classifyAge(c.computeSourceAge(now))
+	if current.lacksQuorum = !c.reachesQuorum(now); current != c.sourceHealth.Load() {
 		c.sourceHealth.Store(current)
 	}
 	if now.Before(c.activeUntil) {
-		return activeUpdateInterval
+		return c.pauses.ExpectWakeup(activeUpdateInterval)
 	}
-	return idleUpdateInterval
+	return c.pauses.ExpectWakeup(idleUpdateInterval)
 }
 
 // computeSourceAge returns the age of the youngest answer that a link is likely to deliver in time.

@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -27,8 +28,9 @@ const (
 
 // link is one connection to a member or a gateway. Its tokens end with it. The Client's mutex guards its fields.
 type link struct {
-	node topology.Node
-	conn *wire.Conn
+	node   topology.Node
+	conn   *wire.Conn
+	pauses *watch.PauseDetector
 	// preference is the upstream's rank by region.
 	preference int
 	balances   map[string]*balance
@@ -41,7 +43,7 @@ type link struct {
 	lastRoundTrip, typicalRoundTrip time.Duration
 	reportedAge                     time.Duration
 	reportedAt                      time.Time
-	isRecalled                      bool
+	isRecalled, lacksQuorum         bool
 	// knownPosition is the highest as-of that the link has delivered.
 	knownPosition freshness.CommitIndex
 
@@ -58,7 +60,7 @@ func (l *link) computeSilence(now time.Time) time.Duration {
 	if l.unansweredSince.IsZero() {
 		return 0
 	}
-	return now.Sub(l.unansweredSince)
+	return l.pauses.DiscountPauses(now.Sub(l.unansweredSince))
 }
 
 // estimateAge returns the age of an answer, which is unknown unless one is likely to arrive in time.
@@ -91,7 +93,7 @@ func (l *link) isResponsive(now time.Time) bool {
 // computeProbeInterval keeps a gateway informed even without reads, because its caches select it by its report.
 func (c *Client) computeProbeInterval(l *link, now time.Time) time.Duration {
 	switch {
-	case len(l.calls) > 0 || c.env.Self.Role == topology.RoleGateway && now.Before(c.activeUntil):
+	case len(l.calls) > 0 || now.Before(c.probesUntil) || c.env.Self.Role == topology.RoleGateway && now.Before(c.activeUntil):
 		return busyProbeInterval
 	case !l.isResponsive(now) || l.reportedAge > healthyAge && l.reportedAge <= maxSettingsAge:
 		return idleUpdateInterval
@@ -112,7 +114,7 @@ func (c *Client) runLink(node topology.Node, conn *wire.Conn) {
 	l := &link{
 		node: node, conn: conn, balances: map[string]*balance{}, reportedAge: freshness.UnknownAge,
 		calls: map[uint64]*call{}, callsByKey: map[string]*call{}, unsentCalls: map[callKind]*call{},
-		preference: streaming.RankUpstream(c.env, node),
+		preference: streaming.RankUpstream(c.env, node), pauses: &c.pauses,
 	}
 	c.mutex.Lock()
 	c.links = append(c.links, l)
@@ -176,7 +178,7 @@ func (c *Client) recordStatus(l *link, status statusFrame) {
 	now := time.Now()
 	wasImpaired, previousHealth := l.isImpaired(now), classifyAge(l.estimateAge(now))
 	if status.isEcho {
-		l.lastRoundTrip = max(0, c.env.Clock.Now().Sub(status.demandSentAt))
+		l.lastRoundTrip = c.pauses.DiscountPauses(max(0, c.env.Clock.Now().Sub(status.demandSentAt)))
 		if l.reportedAt.IsZero() {
 			l.typicalRoundTrip = l.lastRoundTrip
 		}
@@ -192,8 +194,12 @@ func (c *Client) recordStatus(l *link, status statusFrame) {
 			c.recordShortage(class, now)
 		}
 	}
-	l.reportedAge, l.reportedAt = status.age, now
-	if l.isImpaired(now) != wasImpaired || classifyAge(l.estimateAge(now)) != previousHealth {
+	l.reportedAge, l.reportedAt, l.lacksQuorum = status.age, now, status.lacksQuorum
+	if previousHealth.isCurrent && status.age > healthyAge {
+		// This node may be cut off together with the upstream.
+		c.probeLinks()
+	} else if l.isImpaired(now) != wasImpaired || classifyAge(l.estimateAge(now)) != previousHealth ||
+		c.reachesQuorum(now) == c.LacksQuorum() {
 		c.requestUpdate()
 	}
 }

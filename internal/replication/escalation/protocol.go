@@ -30,8 +30,8 @@ const (
 // healthyAge is the age up to which a member counts as current. Above it, clients are told its age.
 const healthyAge = 500 * time.Millisecond
 
-// health is the part of an age whose change is announced.
-type health struct{ isKnown, isCurrent bool }
+// health is the part of a statusFrame whose change is announced.
+type health struct{ isKnown, isCurrent, lacksQuorum bool }
 
 func classifyAge(age time.Duration) health {
 	return health{isKnown: age <= maxSettingsAge, isCurrent: age <= healthyAge}
@@ -91,7 +91,12 @@ type statusFrame struct {
 	age time.Duration
 	// shortClasses are those for which a gateway has run out of tokens.
 	shortClasses []string
+	// lacksQuorum is a gateway's Client.LacksQuorum.
+	lacksQuorum bool
 }
+
+// tagLacksQuorum carries statusFrame.lacksQuorum.
+const tagLacksQuorum codec.Tag = 1
 
 func (s statusFrame) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendBool(buffer, s.isEcho), s.demandSentAt), s.age)
@@ -99,7 +104,7 @@ func (s statusFrame) appendTo(buffer []byte) []byte {
 	for _, class := range s.shortClasses {
 		buffer = codec.AppendBytes(buffer, class)
 	}
-	return codec.EndFields(buffer)
+	return codec.EndFields(codec.AppendBoolField(buffer, tagLacksQuorum, s.lacksQuorum))
 }
 
 func decodeStatus(payload []byte) (statusFrame, error) {
@@ -108,7 +113,7 @@ func decodeStatus(payload []byte) (statusFrame, error) {
 	for range decoder.ReadBoundedUint(maxClassCount) {
 		status.shortClasses = append(status.shortClasses, decoder.ReadString())
 	}
-	decoder.SkipFields()
+	status.lacksQuorum = decoder.ReadFields().GetBool(tagLacksQuorum)
 	return status, decoder.Finish()
 }
 

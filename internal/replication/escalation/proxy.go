@@ -67,7 +67,7 @@ func (p *Proxy) sendStatus(conn *wire.Conn, status statusFrame) {
 	c, now := p.client, time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	status.age = c.computeSourceAge(now)
+	status.age, status.lacksQuorum = c.computeSourceAge(now), !c.reachesQuorum(now)
 	if status.isEcho {
 		c.markActive(now)
 	}

@@ -84,6 +84,7 @@ type Detector struct {
 	mutex sync.Mutex
 	// states holds the active caches by the hash of their name.
 	states map[uint64]*cacheState
+	pauses watch.PauseDetector
 }
 
 // New registers the service of a cache. Run maintains env.IsCutOff.
@@ -156,8 +157,8 @@ func (d *Detector) adoptTopology(placement *topology.Map) {
 	d.states = states
 }
 
-func (s *cacheState) isSilent(now clock.Time) bool {
-	return max(s.issuedAt, s.listedAt).ComputeAge(now) > silenceTimeout
+func (d *Detector) isSilent(state *cacheState, now clock.Time) bool {
+	return d.pauses.DiscountPauses(max(state.issuedAt, state.listedAt).ComputeAge(now)) > silenceTimeout
 }
 
 // updateConditions returns the caches that are not healthy.
@@ -166,12 +167,13 @@ func (d *Detector) updateConditions() map[string]condition {
 	isFresh := !slices.ContainsFunc(d.env.Config.Load().Paths, func(path *config.Path) bool { return age > path.Limits.Budget })
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.pauses.ExpectWakeup(updateInterval)
 	if self := d.states[xxh3.HashString(d.env.Self.Name)]; self != nil {
 		self.report = report{issuedAt: freshness.NewMoment(now), isFresh: isFresh}
 	}
 	silentCount, hasFreshCache := 0, map[keyspace.SlotRange]bool{}
 	for _, state := range d.states {
-		if state.isSilent(now) {
+		if d.isSilent(state, now) {
 			silentCount++
 		} else if state.isFresh {
 			hasFreshCache[state.slots] = true
@@ -181,7 +183,7 @@ func (d *Detector) updateConditions() map[string]condition {
 	trustsSilence := age < staleTimeout || 2*silentCount < len(d.states)
 	conditions := map[string]condition{}
 	for _, state := range d.states {
-		switch isSilent := state.isSilent(now); {
+		switch isSilent := d.isSilent(state, now); {
 		case state.hasExited || isSilent && (trustsSilence || state.isRefusing):
 			conditions[state.name] = conditionDead
 		case isSilent || state.isFresh || !hasFreshCache[state.slots]:
@@ -201,7 +203,7 @@ func (d *Detector) isInMinority(now clock.Time) bool {
 	for _, state := range d.states {
 		if state.hasExited || state.isRefusing {
 			continue
-		} else if state.isSilent(now) {
+		} else if d.isSilent(state, now) {
 			unreachableCount++
 		} else {
 			reachableCount++

@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/members"
 	"github.com/betterfield/freshpath/internal/store/scratch"
 	"github.com/betterfield/freshpath/internal/stream"
@@ -50,8 +51,13 @@ func (n nodeAdapter) GetCaller(upstream topology.Node) stream.Caller {
 	return n.pool.GetPeer(upstream.NodeAddress)
 }
 
+// hasSettings also requests the settings that the node lacks.
 func (n nodeAdapter) hasSettings(version freshness.SettingsVersion) bool {
-	return n.env.SettingsVersion.Load().Covers(version)
+	isCovered := n.env.SettingsVersion.Load().Covers(version)
+	if !isCovered {
+		watch.SendSignal(n.env.SettingsRequests)
+	}
+	return isCovered
 }
 
 func (n nodeAdapter) getTightestBudget() time.Duration {

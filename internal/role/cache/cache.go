@@ -28,6 +28,8 @@ type sourceClient interface {
 	Run(ctx context.Context) error
 	FindRefusal(path *config.Path) (code lookup.Code, reason string)
 	Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int)
+	LacksQuorum() bool
+	ProbeQuorum()
 }
 
 // Cache is the cache role: an environment.Role and a lookup.Reader.

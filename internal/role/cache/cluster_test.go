@@ -261,13 +261,18 @@ func (u *fakeUpstream) followModel(ctx context.Context) error {
 type fakeSource struct {
 	model     *model
 	hasTokens atomic.Bool
-	keyCount  atomic.Int64
+	// isCutOff makes Read wait, as at a member without a quorum.
+	isCutOff atomic.Bool
+	keyCount atomic.Int64
 }
 
 func (*fakeSource) Run(ctx context.Context) error {
 	<-ctx.Done()
 	return nil
 }
+
+func (s *fakeSource) LacksQuorum() bool { return s.isCutOff.Load() }
+func (*fakeSource) ProbeQuorum()        {}
 
 func (s *fakeSource) FindRefusal(*config.Path) (lookup.Code, string) {
 	s.model.mutex.Lock()
@@ -284,6 +289,11 @@ func (s *fakeSource) FindRefusal(*config.Path) (lookup.Code, string) {
 func (s *fakeSource) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int) {
 	if len(itemIndexes) > keyspace.MaxBatchKeys {
 		batch.RefusePending("the escalation has too many keys")
+		return
+	}
+	if s.isCutOff.Load() {
+		watch.Sleep(ctx, 460*time.Millisecond)
+		batch.RefusePending("the source did not answer in time")
 		return
 	}
 	s.keyCount.Add(int64(len(itemIndexes)))

@@ -38,6 +38,8 @@ type readConditions struct {
 	isStreamCurrent bool
 	// isStreamWithinBudgets says that it is fresh for every path, as it is during a change of leader.
 	isStreamWithinBudgets bool
+	// isCutOff says that it has stalled and no quorum of the source is reachable, so its position will not advance.
+	isCutOff bool
 }
 
 // selectAction is the cache's whole read decision.
@@ -45,13 +47,13 @@ func selectAction(s readConditions) action {
 	switch {
 	case s.isComplete || s.isTerminated:
 		return actionFinish
-	case s.isAhead && (s.isStreamCurrent || s.isStreamUsable && !s.hasWaited && !s.isFarAhead):
+	case s.isAhead && !s.isCutOff && (s.isStreamCurrent || s.isStreamUsable && !s.hasWaited && !s.isFarAhead):
 		return actionWait
 	case !s.isAhead && s.needsFill && s.isStreamUsable:
 		return actionFill
 	case s.mayEscalate:
 		return actionEscalate
-	case s.isAhead && s.isStreamWithinBudgets && !s.lacksToken:
+	case s.isAhead && s.isStreamWithinBudgets && !s.lacksToken && !s.isCutOff:
 		return actionWait
 	default:
 		return actionFinish

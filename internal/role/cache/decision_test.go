@@ -23,6 +23,8 @@ func TestSelectAction(t *testing.T) {
 		"ahead far usable no-token":                 actionFinish,
 		"ahead usable waited budgets":               actionWait, // a change of leader
 		"ahead usable waited budgets no-token":      actionFinish,
+		"ahead current usable budgets cut-off":      actionFinish,
+		"ahead escalate current usable cut-off":     actionEscalate, // a view, whose inputs decide
 		"ahead usable waited":                       actionFinish,
 		"fill usable":                               actionFill,   // a degrade path in an outage
 		"fill":                                      actionFinish, // any other path in an outage
@@ -33,6 +35,7 @@ func TestSelectAction(t *testing.T) {
 			isComplete: has("complete"), isTerminated: has("terminated"), isAhead: has("ahead"), needsFill: has("fill"), hasWaited: has("waited"),
 			isFarAhead: has("far"), mayEscalate: has("escalate"), lacksToken: has("no-token"),
 			isStreamUsable: has("usable"), isStreamCurrent: has("current"), isStreamWithinBudgets: has("budgets"),
+			isCutOff: has("cut-off"),
 		}), script)
 	}
 }

@@ -28,7 +28,12 @@ func (t *tableRead) escalateKeys() {
 	if d.view == nil {
 		t.route.counters.add(0, counterEscalations, uint64(len(tasks)))
 		p.cache.metrics.countFetch(fetchFromSource, len(tasks))
-		p.cache.source.Read(p.cache.ctx, batch, listItemIndexes(batch))
+		ctx, release := p.cache.ctx, func() {}
+		if t.requiredIndex > t.progress.Position {
+			ctx, release = d.cancelOnCutOff(ctx)
+		}
+		p.cache.source.Read(ctx, batch, listItemIndexes(batch))
+		release()
 	} else {
 		p.cache.metrics.countFetch(fetchInputs, len(tasks))
 		for i := range batch.Items {

@@ -1,16 +1,53 @@
 package cache
 
 import (
+	"context"
 	"slices"
 	"sort"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
-// reviewInterval is how soon a waiting read notices its deadline, or that the stream has become too old.
-const reviewInterval = 25 * time.Millisecond
+const (
+	// reviewInterval is how soon a waiting read notices its deadline, or that the stream has become too old.
+	reviewInterval = 25 * time.Millisecond
+	// While reads wait for a stream that has stalled for quorumProbeDelay, the source's quorum is probed. The result
+	// is known when the stall has lasted cutOffDelay (journal/unreachable-floors.md).
+	quorumProbeDelay = 75 * time.Millisecond
+	cutOffDelay      = 450 * time.Millisecond
+)
+
+const reasonCutOff = "the stream has stalled, and no quorum of the source is reachable"
+
+// isCutOff tells a partition or an outage from an election, which a read above the stream's position waits for.
+func (d *dataset) isCutOff(now clock.Time) bool {
+	return d.follower.Load().MeasureStall(now) >= cutOffDelay && d.cache.source.LacksQuorum()
+}
+
+// probeIfStalled must be called every reviewInterval while a read waits for a position.
+func (d *dataset) probeIfStalled() {
+	if d.follower.Load().MeasureStall(d.cache.env.Clock.Now()) >= quorumProbeDelay {
+		d.cache.source.ProbeQuorum()
+	}
+}
+
+// cancelOnCutOff returns the context of an escalation for a floor, which can wait at a member that is cut off too.
+func (d *dataset) cancelOnCutOff(ctx context.Context) (_ context.Context, release func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	review := time.AfterFunc(reviewInterval, func() {
+		defer cancel()
+		for isOpen := true; isOpen && !d.isCutOff(d.cache.env.Clock.Now()); isOpen = watch.Sleep(ctx, reviewInterval) {
+			d.probeIfStalled()
+		}
+	})
+	return ctx, func() {
+		review.Stop()
+		cancel()
+	}
+}
 
 // floorQueue holds the reads that wait for the stream, in the order of their required indexes. Their deadlines
 // bound it in time, and the front ends' limits on pending reads in size. It is guarded by the store's lock.
@@ -48,6 +85,7 @@ func (d *dataset) serveFloorQueue() {
 		case <-changed:
 		case <-reviewDue:
 			reviewDue = nil
+			d.probeIfStalled()
 			d.advanceWaitingReads(freshness.MaxCommitIndex)
 		case <-d.ctx.Done():
 		}

@@ -74,6 +74,23 @@ func TestFloorWaitsThroughFailoverButNotThroughOutage(t *testing.T) {
 	})
 }
 
+func TestUnreachableFloorWaitsOnlyAtOnset(t *testing.T) {
+	for _, key := range []string{"order:a", "stock:a", "card:a", "copy:a"} {
+		runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+			c.requireFresh(0, key, 0)
+			c.model.setDown(true)
+			c.source.isCutOff.Store(true)
+			time.Sleep(tickInterval)
+			floor := c.model.commitWrite("order:b", "1")
+			first, second := c.readKey(0, key, floor), c.readKey(0, key, floor)
+			require.Equal(t, lookup.CodeFloorNotReached, first.Code, first.Reason)
+			require.Less(t, first.latency, 500*time.Millisecond)
+			require.Equal(t, lookup.CodeFloorNotReached, second.Code, second.Reason)
+			require.Zero(t, second.latency)
+		})
+	}
+}
+
 func TestEscalatedAbsenceDoesNotRaiseTheFloor(t *testing.T) {
 	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
 		setLag(c.replicas, 2*time.Second)

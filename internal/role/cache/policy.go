@@ -24,6 +24,9 @@ func (s *tableState) planAction(current *layout, observed readConditions, cause 
 	observed.isStreamCurrent = age <= current.currentAge
 	// A path whose budget is below the duration of a read must not take the wait from the others.
 	observed.isStreamWithinBudgets = age <= max(current.config.Paths[0].Limits.Budget, min(s.route.Path.Limits.Budget, lookup.MaxDuration))
+	if observed.isCutOff = observed.isAhead && s.route.dataset.isCutOff(s.now); observed.isCutOff && s.route.dataset.view == nil {
+		observed.mayEscalate, cause.reason = false, reasonCutOff
+	}
 	if s.route.dataset.view != nil && observed.mayEscalate {
 		// Computing a row from its inputs costs the source nothing, so a builder gets only minFloorWait.
 		observed.isStreamCurrent = false

@@ -140,7 +140,7 @@ func (b *bypassLimiter) OpenThrottle(budget time.Duration) (_ stream.Throttle, r
 	index := b.findClassIndex(budget)
 	b.classes[index].streamCount++
 	reservedShare := float64(index) / float64(len(b.configuration.Paths))
-	throttle := func(ctx context.Context, byteCount int) error {
+	throttle := func(ctx context.Context, byteCount int) (bool, error) {
 		return b.waitForBytes(ctx, byteCount, index, reservedShare)
 	}
 	return throttle, func() {
@@ -167,7 +167,9 @@ func (b *bypassLimiter) takeBytes(byteCount, reservedShare float64) float64 {
 }
 
 // waitForBytes takes the tokens of a frame before it is sent, in parts if it exceeds the bucket.
-func (b *bypassLimiter) waitForBytes(ctx context.Context, byteCount, classIndex int, reservedShare float64) error {
+func (b *bypassLimiter) waitForBytes(
+	ctx context.Context, byteCount, classIndex int, reservedShare float64,
+) (hasWaited bool, err error) {
 	for remaining, isFirst := float64(byteCount), true; ; isFirst = false {
 		b.mutex.Lock()
 		b.update()
@@ -180,16 +182,16 @@ func (b *bypassLimiter) waitForBytes(ctx context.Context, byteCount, classIndex 
 		b.mutex.Unlock()
 		switch {
 		case isOff:
-			return errBypassOff
+			return !isFirst, errBypassOff
 		case remaining <= 0:
 			b.sentBytes.Add(float64(byteCount))
-			return nil
+			return !isFirst, nil
 		case !watch.Sleep(ctx, bandwidthPollInterval):
 			// The subscriber has left while it lacked bandwidth, so it needs more than was measured.
 			b.mutex.Lock()
 			defer b.mutex.Unlock()
 			b.classes[classIndex].bytesPerSecond = max(b.classes[classIndex].bytesPerSecond, starvedRateFactor*b.bytesPerSecond)
-			return ctx.Err()
+			return true, ctx.Err()
 		}
 	}
 }

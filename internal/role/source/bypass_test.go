@@ -30,7 +30,7 @@ func TestBandwidthPrefersTightPaths(t *testing.T) {
 				defer release()
 				ctx, cancel := context.WithTimeout(t.Context(), duration)
 				defer cancel()
-				for throttle(ctx, 16<<10) == nil {
+				for _, err := throttle(ctx, 16<<10); err == nil; _, err = throttle(ctx, 16<<10) {
 					byteCount.Add(16 << 10)
 				}
 			})
@@ -57,7 +57,8 @@ func TestBandwidthPrefersTightPaths(t *testing.T) {
 		disabled.Escalation.MaxBypassBandwidth = 0
 		env.Config.Store(&disabled)
 		require.ErrorIs(t, limiter.CheckCapacity(tightBudget, false), errBypassOff)
-		require.ErrorIs(t, throttle(t.Context(), 1), errBypassOff)
+		_, err := throttle(t.Context(), 1)
+		require.ErrorIs(t, err, errBypassOff)
 	})
 }
 
@@ -67,11 +68,14 @@ func TestLargeFrameUsesUnspentBandwidthOfItsSecond(t *testing.T) {
 		limiter, share := newBypassLimiter(env), int(config.Default().Escalation.MaxBypassBandwidth)
 		throttle, _ := limiter.OpenThrottle(2 * time.Second)
 		startedAt := time.Now()
-		require.NoError(t, throttle(t.Context(), share*6/10))
+		hasWaited, err := throttle(t.Context(), share*6/10)
+		require.NoError(t, err)
+		require.False(t, hasWaited)
 		require.Zero(t, time.Since(startedAt))
 		for sentBytes := share * 6 / 10; time.Since(startedAt) <= time.Second; sentBytes += 16 << 10 {
 			require.LessOrEqual(t, sentBytes, share)
-			require.NoError(t, throttle(t.Context(), 16<<10))
+			_, err := throttle(t.Context(), 16<<10)
+			require.NoError(t, err)
 		}
 	})
 }

@@ -48,6 +48,8 @@ func List() []Scenario {
 		{"replica-loss", "a replica killed, paused and cut off", setup{}, func(r *run) { runNodeLoss(r, topology.RoleReplica) }},
 		{"view-loss", "a view builder killed, paused and cut off", setup{}, func(r *run) { runNodeLoss(r, topology.RoleView) }},
 		{"gateway-loss", "a gateway killed, paused, slow and lagging, and all of a region's killed", setup{shape: withGateways}, runGatewayLoss},
+		{"slow-gateway", "a gateway slow or stuttering, in each region in turn", setup{shape: withGateways}, runSlowGateway},
+		{"slow-leader", "the leader slow or stuttering, and then every member", setup{}, runSlowLeader},
 		{"slow-nodes", "one of nine caches and one of nine replicas at a third of their speed", setup{shape: localcluster.Shape{Replicas: 3, Caches: 3, Gateways: 2}}, runSlowNodes},
 		{"near-capacity", "lagging replicas, lagging builders and an outage, on pinned nodes at 90% of their capacity", setup{shape: withGateways, coreCount: 8}, runNearCapacity},
 		{"overload", "twice the capacity of pinned nodes in reads, then in writes, for 20 s", setup{shape: withGateways, coreCount: 4}, runOverload},

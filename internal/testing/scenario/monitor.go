@@ -33,7 +33,7 @@ const (
 
 var (
 	counterNames = []string{metricCPU, metricBypassBytes, metricHits, metricMisses, metricFetchedKeys, metricEvictions, metricUncoveredFills, metricRefilledEntries, metricSnapshots}
-	scrapedNames = append([]string{metricStartTime, metricMemory, metricEntries, metricPeakEscalations}, counterNames...)
+	scrapedNames = append([]string{metricSubscribers, metricStartTime, metricMemory, metricEntries, metricPeakEscalations}, counterNames...)
 )
 
 const (
