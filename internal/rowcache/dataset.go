@@ -1,6 +1,7 @@
 package rowcache
 
 import (
+	"hash/maphash"
 	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -31,6 +32,7 @@ type Dataset struct {
 	// minValidFrom is window.minKnownIndex, for use without the lock. It changes before generation.
 	minValidFrom atomic.Uint64
 	statuses     atomic.Pointer[TableStatuses]
+	partitions   partitionDirectory
 
 	// decoded belongs to ApplySegment.
 	_       [cacheLineBytes]byte
@@ -38,11 +40,14 @@ type Dataset struct {
 	// replacedValues is never reset, so each of its arrays is freed with the last change that refers to it.
 	replacedValues lookup.Arena
 	window         window
+	policy         partitionPolicy
+	isClosed       bool
 }
 
 // NewDataset returns an empty Dataset at position zero.
 func NewDataset(store *Store, owner Owner) *Dataset {
 	d := &Dataset{Tracker: freshness.NewTracker(0), store: store, owner: owner}
+	d.partitions.seed = maphash.MakeSeed()
 	d.StartGeneration(0)
 	return d
 }
@@ -66,10 +71,11 @@ func (d *Dataset) LoadState() State {
 	return State{progress, generation, max(freshness.CommitIndex(d.minValidFrom.Load()), historyStart)}
 }
 
-// StartGeneration invalidates every entry, and continues from position.
+// StartGeneration invalidates every entry and partition, and continues from position.
 func (d *Dataset) StartGeneration(position freshness.CommitIndex) {
 	d.store.Lock()
 	defer d.store.Unlock()
+	d.dropPartitions("")
 	d.window = newWindow(position)
 	if d.owner.HasTableStatuses() {
 		d.window.minKnownIndex = position

@@ -21,8 +21,20 @@ func (d *Dataset) EncodeLineage() string {
 	return d.Tracker.GetLineage().EncodeRange(d.window.from, d.window.through)
 }
 
-// PeekEntry finds the entry of key, without counting a use. Its value is valid while the lock is held.
+// PeekEntry finds key in the table or in a complete partition, without counting a use. Its value is valid while the
+// lock is held.
 func (d *Dataset) PeekEntry(hash uint64, key []byte, entry *entrytable.Entry) bool {
+	if d.peekTable(hash, key, entry) {
+		return true
+	}
+	rows := d.findRows(key)
+	if rows != nil {
+		rows.Peek(hash, key, entry)
+	}
+	return rows != nil
+}
+
+func (d *Dataset) peekTable(hash uint64, key []byte, entry *entrytable.Entry) bool {
 	return d.store.Table.Peek(hash, key, entry) && entry.Generation == d.generation.Load()
 }
 

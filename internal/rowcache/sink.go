@@ -35,6 +35,7 @@ func (d *Dataset) applyDecodedChanges() {
 		version := keyVersion{index: committed.Index, value: committed.Value, isFound: committed.Kind == change.KindSet}
 		next := windowChange{hash: hash, key: committed.Key, keyVersion: version}
 		d.updateEntry(&next)
+		d.updatePartition(&next)
 		d.window.addChange(&next)
 	}
 }
@@ -43,16 +44,20 @@ func (d *Dataset) applyDecodedChanges() {
 // pinned reads.
 func (d *Dataset) updateEntry(next *windowChange) {
 	var resident entrytable.Entry
-	if !d.PeekEntry(next.hash, next.key, &resident) || next.index <= resident.GetKnownIndex() {
+	if !d.peekTable(next.hash, next.key, &resident) || next.index <= resident.GetKnownIndex() {
 		return
 	}
-	if !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
-		next.replaced = keyVersion{index: resident.ValidFrom, value: d.replacedValues.CopyBytes(resident.Value),
-			isFound: resident.Found}
-	}
+	d.keepReplacedVersion(next, &resident)
 	d.store.Table.Put(next.hash, next.key,
 		&entrytable.Entry{Value: next.value, ValidFrom: next.index, Generation: resident.Generation,
 			Found: next.isFound})
+}
+
+func (d *Dataset) keepReplacedVersion(next *windowChange, replaced *entrytable.Entry) {
+	if !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
+		next.replaced = keyVersion{index: replaced.ValidFrom, value: d.replacedValues.CopyBytes(replaced.Value),
+			isFound: replaced.Found}
+	}
 }
 
 // BeginReset implements stream.Sink.

@@ -43,6 +43,7 @@ func (d *Dataset) applyTableStatus(table []byte, committed *change.Change) {
 	status := TableStatus{Index: committed.Index}
 	if cause != "" {
 		status.Reason = lookup.DescribeTableRefusal(string(table), cause)
+		d.dropPartitions(string(table) + ":")
 	}
 	previous := d.getStatuses()
 	next := TableStatuses{tables: map[string]TableStatus{}, streamed: blockedViews{views, committed.Index}}

@@ -16,4 +16,6 @@ const (
 	TrustOldDisk       Control = "trust-old-disk"
 	StaleWindowFills   Control = "stale-window-fills"
 	MixedSnapshots     Control = "mixed-snapshots"
+	FalseAbsences      Control = "false-absences"
+	UnjoinedPartitions Control = "unjoined-partitions"
 )

@@ -45,8 +45,9 @@ type Cache struct {
 	readStates   sync.Pool
 	pendingReads prefetch.Pool[pendingRead]
 	// computations bounds the workers that compute rows, so that streams and other reads keep a processor.
-	computations *semaphore.Weighted
-	largeFills   *largeFills
+	computations   *semaphore.Weighted
+	largeFills     *largeFills
+	partitionLoads *partitionLoads
 
 	// ctx ends when Run does. Fetches run under it, because several reads can share one.
 	ctx            context.Context
@@ -64,7 +65,7 @@ func newCache(env *environment.Environment, source sourceClient) (*Cache, error)
 	c := &Cache{env: env, source: source, pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.metrics, c.computations = newMetrics(c), semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1)))
-	c.largeFills = newLargeFills(env)
+	c.largeFills, c.partitionLoads = newLargeFills(env), newPartitionLoads(env)
 	c.readStates.New = func() any { return &readState{stripeIndex: c.metrics.assignStripe()} }
 	c.awaitsSettings.Store(env.AwaitsSettings.Load())
 	settings := env.SettingsVersion.Load()
@@ -137,5 +138,6 @@ func (c *Cache) stopGoroutines() {
 	c.goroutines.Wait()
 	c.pool.Close()
 	c.largeFills.pool.Close()
+	c.partitionLoads.pool.Close()
 	c.layout.Load().store.Close()
 }

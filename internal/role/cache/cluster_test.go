@@ -26,6 +26,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/replication/streaming"
+	"github.com/betterfield/freshpath/internal/rowcache/partition"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/viewlang"
@@ -205,7 +206,12 @@ func (*fakeUpstream) OpenSnapshot(change.Filter) (change.Snapshot, error) {
 }
 
 func (u *fakeUpstream) ReadRows(keys [][]byte, visit func(int, []byte, freshness.CommitIndex)) (freshness.CommitIndex, error) {
-	index := u.tracker.Load().Position
+	return u.readRowsAt(u.tracker.Load().Position, keys, visit), nil
+}
+
+func (u *fakeUpstream) readRowsAt(
+	index freshness.CommitIndex, keys [][]byte, visit func(int, []byte, freshness.CommitIndex),
+) freshness.CommitIndex {
 	for i, key := range keys {
 		if row := u.model.readRow(key, index); row.index != 0 {
 			visit(i, []byte(row.value), row.index)
@@ -213,7 +219,32 @@ func (u *fakeUpstream) ReadRows(keys [][]byte, visit func(int, []byte, freshness
 			visit(i, nil, u.model.getLastChange(key, index))
 		}
 	}
+	return index
+}
+
+func (*fakeUpstream) EstimatePrefixBytes([]byte) int { return 0 }
+
+func (u *fakeUpstream) ScanPartition(
+	prefix []byte, otherKeys [][]byte, visit func(key, value []byte, version freshness.CommitIndex) bool,
+) (freshness.CommitIndex, error) {
+	keys := slices.Clone(otherKeys)
+	u.model.mutex.Lock()
+	index := u.tracker.Load().Position
+	for key := range u.model.rows {
+		if strings.HasPrefix(key, string(prefix)) {
+			keys = append(keys, []byte(key))
+		}
+	}
+	u.model.mutex.Unlock()
+	u.readRowsAt(index, keys, func(i int, value []byte, version freshness.CommitIndex) {
+		visit(keys[i], value, version)
+	})
 	return index, nil
+}
+
+func (u *fakeUpstream) ReadPartition(request partition.Request) (*partition.Transfer, error) {
+	defer time.Sleep(time.Duration(u.replyDelay.Load()))
+	return u.reader.ReadPartition(request)
 }
 
 // ReadResident blocks its connection until pausedUntil.

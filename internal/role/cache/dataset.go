@@ -29,6 +29,8 @@ type dataset struct {
 	upstreams atomic.Pointer[upstreamList]
 	budget    atomic.Int64
 	survey    peerSurvey
+	// planSignals follows the misses that can change the choice of complete partitions.
+	planSignals chan struct{}
 	// isStarted belongs to the goroutine of Cache.Run.
 	isStarted bool
 
@@ -43,10 +45,11 @@ type dataset struct {
 func newDataset(c *Cache, s *store, request stream.Request, view *config.View) *dataset {
 	d := &dataset{cache: c, store: s, request: request, view: view, floors: floorQueue{added: make(chan struct{}, 1)}}
 	d.rows = rowcache.NewDataset(s.Store, d)
-	d.largeCalls, d.survey = map[string]*largeCall{}, newPeerSurvey()
+	d.largeCalls, d.survey, d.planSignals = map[string]*largeCall{}, newPeerSurvey(), make(chan struct{}, 1)
 	d.ctx, d.cancel = context.WithCancel(c.ctx)
 	// Cache.SendFills no longer reaches a dataset that has left the layout.
 	context.AfterFunc(d.ctx, d.sendAllFills)
+	context.AfterFunc(d.ctx, d.rows.ClosePartitions)
 	// The series starts at zero, so that its first increase shows in a rate.
 	c.metrics.windowTruncations.WithLabelValues(d.getLabel())
 	return d
@@ -69,6 +72,7 @@ func (d *dataset) followStream() {
 	d.rows.StartGeneration(position)
 	d.rows.Tracker.Advance(position, freshness.Watermark{})
 	d.cache.startGoroutine(d.trimWindow)
+	d.cache.startGoroutine(d.choosePartitions)
 	follower := streaming.NewFollower(d.cache.env, d.cache.pool, stream.FollowerOptions{
 		Request: d.request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, Sink: d.rows,
 		Tracker: d.rows.Tracker,

@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
@@ -181,6 +182,9 @@ func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, 
 	// The stream brings a later version into the window soon, and until then other reads would have to wait for it.
 	if isCovered && entry.ValidFrom <= d.rows.GetPosition() && admitsEntries {
 		d.storeEntry(hash, item.Key, entrytable.Entry{Value: entry.Value, ValidFrom: entry.ValidFrom, Found: entry.Found})
+		if d.rows.RecordMiss(item.Key, entry.Value, d.view == nil) {
+			watch.SendSignal(d.planSignals)
+		}
 	}
 	return entry, isCovered
 }

@@ -54,7 +54,7 @@ func newStore(env *environment.Environment, maxBytes int64) (*store, error) {
 // least an equal part. The caller holds the store's lock.
 func (d *dataset) ComputeWindowLimit() int {
 	// A window can shrink at once, so it may use the memory of entries that do not exist yet.
-	spareBytes := int(d.store.hostBytes - d.store.Table.GetStatistics().ResidentBytes)
+	spareBytes := int(d.store.hostBytes - d.store.GetStatistics().ResidentBytes)
 	if d.view == nil {
 		return min(d.store.maxWindowBytes, spareBytes/baseWindowDivisor)
 	}

@@ -65,12 +65,13 @@ type metrics struct {
 
 	fetchedKeys, fetchCalls                            [fetchKindCount]prometheus.Counter
 	uncoveredFills, refilledEntries, repeatedSnapshots prometheus.Counter
-	resets, windowTruncations                          *prometheus.CounterVec
+	resets, windowTruncations, partitionLoads          *prometheus.CounterVec
 
-	pathCounts                        [counterRefusals]*prometheus.Desc
-	entries, residentBytes, evictions *prometheus.Desc
-	streamAge, streamPosition         *prometheus.Desc
-	windowBytes, refusals             *prometheus.Desc
+	pathCounts                                 [counterRefusals]*prometheus.Desc
+	entries, residentBytes, evictions          *prometheus.Desc
+	partitions, partitionBytes, partitionDrops *prometheus.Desc
+	streamAge, streamPosition                  *prometheus.Desc
+	windowBytes, refusals                      *prometheus.Desc
 }
 
 func newMetrics(c *Cache) *metrics {
@@ -98,8 +99,13 @@ func newMetrics(c *Cache) *metrics {
 		},
 		refusals:       describe("refusals_total", "Keys refused, by refusal code.", "path", "code"),
 		entries:        describe("entries", "Resident entries."),
-		residentBytes:  describe("resident_bytes", "Memory of the entries and their index."),
+		residentBytes:  describe("resident_bytes", "Memory of the entries, their index and the complete partitions."),
 		evictions:      describe("evictions_total", "Entries evicted by the memory limit."),
+		partitions:     describe("partitions", "Partitions of which the cache holds every row."),
+		partitionBytes: describe("partition_bytes", "Memory of the complete partitions."),
+		partitionDrops: describe("partition_drops_total", "Complete partitions that have returned to single keys."),
+		partitionLoads: newCounters("partition_loads_total",
+			"Requests for a partition, by outcome: loaded, too_large or failed.", "outcome"),
 		streamAge:      describe("stream_age_seconds", "Age of a stream. Absent while it is unknown.", "dataset"),
 		streamPosition: describe("stream_position", "Commit index through which a stream is applied.", "dataset"),
 		windowBytes:    describe("window_bytes", "Memory of the changes that are kept because the replicas may lack them.", "dataset"),
@@ -165,9 +171,13 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
-	statistics := current.store.Table.GetStatistics()
+	statistics := current.store.GetStatistics()
 	sendGauge(m.entries, float64(statistics.EntryCount))
 	sendGauge(m.residentBytes, float64(statistics.ResidentBytes))
+	sendGauge(m.partitions, float64(statistics.PartitionCount))
+	sendGauge(m.partitionBytes, float64(statistics.PartitionBytes))
+	output <- prometheus.MustNewConstMetric(m.partitionDrops, prometheus.CounterValue,
+		float64(statistics.DroppedPartitionCount))
 	output <- prometheus.MustNewConstMetric(m.evictions, prometheus.CounterValue, float64(statistics.EvictionCount))
 	for _, d := range current.datasets {
 		if age := d.rows.Tracker.Load().ComputeAge(m.cache.env.Clock.Now()); age != freshness.UnknownAge {

@@ -65,10 +65,16 @@ type faultRun struct {
 	*testCluster
 	deadline              time.Time
 	lastIndex, freshCount atomic.Int64
+	// hasHashTags puts the keys of each table into two partitions, and leaves a third of them without a tag.
+	hasHashTags bool
 }
 
-func drawKey(random *rand.Rand, tables ...string) string {
-	return fmt.Sprint(tables[random.IntN(len(tables))], ":", random.IntN(1+random.IntN(60)))
+func (r *faultRun) drawKey(random *rand.Rand, tables ...string) string {
+	table, id := tables[random.IntN(len(tables))], random.IntN(1+random.IntN(60))
+	if r.hasHashTags && id%3 > 0 {
+		return fmt.Sprintf("%s:{%d}%d", table, id%3, id)
+	}
+	return fmt.Sprint(table, ":", id)
 }
 
 func (r *faultRun) injectFaults(random *rand.Rand) {
@@ -102,7 +108,7 @@ func (r *faultRun) writeKeys(random *rand.Rand) {
 		if random.IntN(5) == 0 {
 			value = ""
 		}
-		r.lastIndex.Store(int64(r.model.commitWrite(drawKey(random, "order", "price", "stock", "strict"), value)))
+		r.lastIndex.Store(int64(r.model.commitWrite(r.drawKey(random, "order", "price", "stock", "strict"), value)))
 		time.Sleep(time.Duration(random.IntN(6000)) * time.Microsecond)
 	}
 }
@@ -115,7 +121,7 @@ func (r *faultRun) readKeys(random *rand.Rand) {
 		}}
 		floor := []freshness.CommitIndex{0, 0, 0, 0, 0, sessionFloor, sessionFloor, freshness.CommitIndex(r.lastIndex.Load())}[random.IntN(8)]
 		for range 1 + random.IntN(8) {
-			batch.AddKey([]byte(drawKey(random, "order", "price", "stock", "strict", "card", "label", "copy")), floor)
+			batch.AddKey([]byte(r.drawKey(random, "order", "price", "stock", "strict", "card", "label", "copy")), floor)
 		}
 		for _, actual := range r.readBatch(random.IntN(len(r.caches)), batch) {
 			sessionFloor = max(sessionFloor, actual.AsOf)
@@ -150,7 +156,7 @@ func (r *faultRun) readSnapshots(random *rand.Rand) {
 			Scope: lookup.Scope(random.IntN(3)), Budget: drawDuration(), Timeout: drawDuration(), RequiresFresh: random.IntN(4) == 0,
 		}}
 		for range 1 + random.IntN(16) {
-			key := []byte(drawKey(random, "order", "price", "stock", "strict", "card", "label", "copy"))
+			key := []byte(r.drawKey(random, "order", "price", "stock", "strict", "card", "label", "copy"))
 			if random.IntN(100) == 0 {
 				floors[getPath(key)] = freshness.CommitIndex(r.lastIndex.Load())
 			}

@@ -1,12 +1,14 @@
 package cache
 
 import (
+	"math"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/rowcache"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
@@ -21,7 +23,7 @@ type readState struct {
 	now         clock.Time
 	// tables holds the tables that the pass has met.
 	tables  []tableState
-	cursors [entrytable.PrefetchCount]uint64
+	locator rowcache.Locator
 	rows    rowComputation
 }
 
@@ -52,7 +54,7 @@ func (c *Cache) readEntries(current *layout, batch *lookup.Batch, now clock.Time
 	r := c.readStates.Get().(*readState)
 	r.layout, r.batch, r.now = current, batch, now
 	isComplete = true
-	for items := range slices.Chunk(batch.Items, len(r.cursors)) {
+	for items := range slices.Chunk(batch.Items, rowcache.MaxLocatedCount) {
 		isComplete = r.readItems(items) && isComplete
 	}
 	for i := range r.tables {
@@ -86,14 +88,11 @@ func (r *readState) findTableState(item *lookup.Item) *tableState {
 	return state
 }
 
-// readItems reports whether each of up to entrytable.PrefetchCount items has its outcome, computed rows
+// readItems reports whether each of up to rowcache.MaxLocatedCount items has its outcome, computed rows
 // aside. Only keys of the node's slots have entries, so a hit needs no slot computation.
 func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
-	table, cursors := r.layout.store.Table, r.cursors[:len(items)]
-	for i := range items {
-		cursors[i] = entrytable.ComputeHash(items[i].Key)
-	}
-	table.Locate(cursors)
+	table := r.layout.store.Table
+	r.locator.LocateKeys(r.layout.getBaseDataset().rows, items)
 	isComplete = true
 	var state *tableState
 	var entry entrytable.Entry
@@ -133,7 +132,8 @@ func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
 			continue
 		}
 		reservedBytes = 0
-		isResident := table.GetAt(cursors[i], item.Key, &entry, copyValue) && entry.Generation == state.generation
+		needsStamp := state.onTargetMoment == math.MaxUint64 || item.Floor > state.progress.Position
+		isResident := r.locator.GetEntry(i, item.Key, state.generation, needsStamp, &entry, copyValue)
 		if item.State == lookup.StateRefused {
 			continue
 		}

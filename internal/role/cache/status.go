@@ -32,9 +32,10 @@ func (c *Cache) GetStatus() environment.Status {
 			status.Moment = min(status.Moment, d.rows.Tracker.Load().Newest.Moment)
 		}
 	}
-	statistics := current.store.Table.GetStatistics()
+	statistics := current.store.GetStatistics()
 	status.Details = map[string]any{
 		"streams": streams, "entry_count": statistics.EntryCount, "resident_bytes": statistics.ResidentBytes,
+		"partition_count": statistics.PartitionCount, "partition_bytes": statistics.PartitionBytes,
 	}
 	status.Details["serving_state"] = current.getServingState()
 	status.Details["optional_members"] = current.listOptionalMembers()

@@ -2,8 +2,9 @@ package entrytable
 
 import (
 	"runtime"
-	"sync/atomic"
 	"unsafe"
+
+	"github.com/betterfield/freshpath/internal/rowcache/offheap"
 )
 
 // PrefetchCount is the number of lookups whose cache misses Locate overlaps.
@@ -38,7 +39,7 @@ func (t *Table) GetAt(cursor uint64, key []byte, entry *Entry, copyValue func([]
 			}
 		}
 		entry.Value = copyValue(entry.Value)
-		orderEarlierLoads()
+		offheap.OrderEarlierLoads()
 		if sequence.Load() != before {
 			continue
 		}
@@ -50,15 +51,6 @@ func (t *Table) GetAt(cursor uint64, key []byte, entry *Entry, copyValue func([]
 		return true
 	}
 	return false
-}
-
-// orderEarlierLoads keeps earlier plain loads before the next atomic load. amd64 never reorders
-// loads. Elsewhere an atomic store releases the earlier accesses, and atomics keep their order.
-func orderEarlierLoads() {
-	if runtime.GOARCH != "amd64" {
-		var fence atomic.Uint32
-		fence.Store(1)
-	}
 }
 
 // findEntry returns the position and content of key's slot, and sets entry. slot is zero on a miss.

@@ -16,11 +16,12 @@ import (
 
 const (
 	// indexBytesPerChange is the memory of one memtableEntry and its share of the slots.
-	indexBytesPerChange = 32
+	indexBytesPerChange = 36
 	minSlotCount        = 64
 	// insertGroupLength is the number of insertions whose cache misses overlap.
 	insertGroupLength = 32
 	tagShift          = 32
+	slotChainCount    = 4096
 )
 
 // memtable is a hash index over the segments that are in no table yet. It shares their memory, and
@@ -39,6 +40,8 @@ type memtable struct {
 	// Keys that share a tag share a slot, so an insertion compares no key.
 	slots         []uint64
 	usedSlotCount int
+	// slotChains holds, for each class of key slots, the number of its newest entry.
+	slotChains [slotChainCount]uint32
 }
 
 // changeList holds changes in commit order. It only grows, so a copy stays valid without a lock.
@@ -52,6 +55,8 @@ type memtableEntry struct {
 	batchIndex, offset uint32
 	// previousNumber is that of the previous entry with the same tag, or zero.
 	previousNumber uint32
+	// previousInChain is that of the previous entry of the same element of memtable.slotChains, or zero.
+	previousInChain uint32
 }
 
 func (l *changeList) getChange(number uint32) change.Change {
@@ -122,9 +127,12 @@ func (m *memtable) insertGroup(batch, remaining change.Batch) change.Batch {
 	m.growSlots(insertGroupLength)
 	tags, firstIndex := make([]uint64, 0, insertGroupLength), len(m.entries)
 	for len(remaining) > 0 && len(tags) < insertGroupLength {
-		m.entries = append(m.entries, memtableEntry{batchIndex: uint32(len(m.batches) - 1), offset: uint32(len(batch) - len(remaining))})
+		entry := memtableEntry{batchIndex: uint32(len(m.batches) - 1), offset: uint32(len(batch) - len(remaining))}
 		var next change.Change
 		next, remaining = remaining.CutFirst()
+		chain := &m.slotChains[next.Slot%slotChainCount]
+		entry.previousInChain, *chain = *chain, uint32(len(m.entries)+1)
+		m.entries = append(m.entries, entry)
 		tags = append(tags, m.computeTag(next.Key))
 	}
 	// No branch depends on these loads, so their cache misses overlap.

@@ -141,6 +141,25 @@ func (m *model) requireState(t require.TestingT, store *Store) {
 	actual, err := readSnapshot(snapshot)
 	require.NoError(t, err)
 	require.Equal(t, m.computeState(store.GetPosition()), actual)
+	requirePartition(t, store, actual)
+}
+
+// requirePartition compares the scan of one partition and another key with state.
+func requirePartition(t require.TestingT, store *Store, state map[string]testRow) {
+	const prefix, otherKey = "price:{s1}", "stock:{s1}:1"
+	expected, actual := maps.Clone(state), map[string]testRow{}
+	maps.DeleteFunc(expected, func(key string, _ testRow) bool {
+		return !strings.HasPrefix(key, prefix) && key != otherKey
+	})
+	index, err := store.ScanPartition([]byte(prefix), [][]byte{[]byte(otherKey)},
+		func(key, value []byte, version freshness.CommitIndex) bool {
+			require.NotContains(t, actual, string(key))
+			actual[string(key)] = testRow{value: string(value), version: version}
+			return true
+		})
+	require.NoError(t, err)
+	require.Equal(t, store.GetPosition(), index)
+	require.Equal(t, expected, actual)
 }
 
 // verifyChanges requires that whatever the log yields after an index is right, and returns its error.

@@ -30,6 +30,8 @@ func TestNegativeControls(t *testing.T) {
 		negativecontrol.TrustOldDisk:       "P1 durable",
 		negativecontrol.StaleWindowFills:   "true as-of",
 		negativecontrol.MixedSnapshots:     "P6 snapshot",
+		negativecontrol.FalseAbsences:      "true as-of",
+		negativecontrol.UnjoinedPartitions: "true as-of",
 	} {
 		t.Run(string(control), func(t *testing.T) {
 			t.Parallel()

@@ -27,6 +27,8 @@ const (
 	kindDeferredReply
 	// kindUnknownMethod is a kindError for a method that the peer does not offer.
 	kindUnknownMethod
+	// MethodPartition carries a partition.Request, from PartitionReadVersion on.
+	MethodPartition
 	// FirstServiceMethod starts the methods that only one service uses.
 	FirstServiceMethod Kind = 32
 )

@@ -9,6 +9,9 @@ import (
 // ServiceVersion is the version of the messages of one Service.
 type ServiceVersion uint32
 
+// PartitionReadVersion is the first version of ServiceRead with MethodPartition.
+const PartitionReadVersion ServiceVersion = 2
+
 // serviceVersions holds the range that this binary supports for each Service. Raise Max for a message that an
 // earlier peer cannot skip, and send it only if Conn.Version has reached that. Applications embed the Go client and
 // upgrade on their own schedule, so the Min of ServiceClient is independent of the others and of the cluster version.
@@ -20,7 +23,7 @@ var serviceVersions = map[Service]version.Range[ServiceVersion]{
 	ServiceEscalation: {Min: 1, Max: 1},
 	ServiceHeartbeat:  {Min: 1, Max: 1},
 	ServiceLiveness:   {Min: 1, Max: 1},
-	ServiceRead:       {Min: 1, Max: 1},
+	ServiceRead:       {Min: 1, Max: PartitionReadVersion},
 	ServiceSettings:   {Min: 1, Max: 1},
 	ServiceStream:     {Min: 1, Max: 1},
 }

@@ -1,0 +1,147 @@
+package serving
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/rowcache/partition"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	// maxTransferCount partitions are read at a time, at transferBytesPerSecond in all, so that fills keep the rest.
+	maxTransferCount       = 2
+	transferBytesPerSecond = 256 << 20
+	// A scan counts on to sizeFactor times the limit of its request, so that the caller learns the size in few requests.
+	sizeFactor = 2
+	// An estimate of the stored size includes obsolete rows and whole blocks. It decides only beyond these margins.
+	estimateDivisor, estimateSlackBytes = 4, 256 << 10
+)
+
+// PartitionReader is a lookup.Reader that can also send whole partitions.
+type PartitionReader interface {
+	ReadPartition(request partition.Request) (*partition.Transfer, error)
+}
+
+// PartitionedDataset is a Dataset that can read the rows of a partition together.
+type PartitionedDataset interface {
+	// ScanPartition passes each row of otherKeys and of the partition to visit, once and in any order, until it
+	// returns false. It returns the index of all of them. key and value are valid during the call.
+	ScanPartition(
+		prefix []byte, otherKeys [][]byte, visit func(key, value []byte, version freshness.CommitIndex) bool,
+	) (freshness.CommitIndex, error)
+	// EstimatePrefixBytes returns about the size on disk of the rows with prefix, without reading them.
+	EstimatePrefixBytes(prefix []byte) int
+}
+
+// partitionServer answers the wire.MethodPartition calls of a node.
+type partitionServer struct {
+	reader    PartitionReader
+	turns     *semaphore.Weighted
+	bandwidth *rate.Limiter
+}
+
+// newPartitionServer returns nil unless reader is a PartitionReader.
+func newPartitionServer(reader lookup.Reader) *partitionServer {
+	partitionReader, isSupported := reader.(PartitionReader)
+	if !isSupported {
+		return nil
+	}
+	return &partitionServer{
+		reader: partitionReader, turns: semaphore.NewWeighted(maxTransferCount),
+		bandwidth: rate.NewLimiter(transferBytesPerSecond, partition.MaxBytes),
+	}
+}
+
+// startTransfer answers call on a goroutine of transfers.
+func (s *partitionServer) startTransfer(ctx context.Context, transfers *sync.WaitGroup, call wire.Call) {
+	request, err := partition.DecodeRequest(call.Payload)
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	transfers.Go(func() {
+		if err := s.sendTransfer(ctx, call, request); err != nil {
+			call.Fail(err)
+		}
+	})
+}
+
+func (s *partitionServer) sendTransfer(ctx context.Context, call wire.Call, request partition.Request) error {
+	waitCtx, cancel := context.WithTimeout(ctx, lookup.MaxDuration)
+	defer cancel()
+	if s.turns.Acquire(waitCtx, 1) != nil {
+		return errors.New("overloaded: too many transfers of partitions are waiting")
+	}
+	defer s.turns.Release(1)
+	transfer, err := s.reader.ReadPartition(request)
+	if err != nil {
+		return err
+	}
+	call.Reply(transfer.AppendTo)
+	// The wait follows the reply, whose index the caller's window must still cover. It fails only with the connection.
+	_ = s.bandwidth.WaitN(ctx, min(max(transfer.Size.GetBytes(), transfer.ExcessBytes), partition.MaxBytes))
+	return nil
+}
+
+// ReadPartition implements PartitionReader.
+func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, error) {
+	prefix := []byte(request.Prefix)
+	dataset, err := r.FindDataset(prefix)
+	if err != nil {
+		return nil, err
+	}
+	partitioned, isSupported := dataset.(PartitionedDataset)
+	if !isSupported || dataset.GetTracker().Load().Position == 0 {
+		return nil, fmt.Errorf("the node cannot read partition=%.80q", prefix)
+	}
+	minBytes := (partitioned.EstimatePrefixBytes(prefix) - estimateSlackBytes) / estimateDivisor
+	if minBytes > request.MaxBytes {
+		return &partition.Transfer{ExcessBytes: min(minBytes, 2*partition.MaxBytes)}, nil
+	}
+	group := keyGroup{itemIndexes: []int{0}, keys: [][]byte{prefix}}
+	if r.Config != nil {
+		group.addStatusKeys(r.Config.Load())
+	}
+	lineage, transfer := dataset.GetTracker().GetLineage(), &partition.Transfer{}
+	addRow := func(key, value []byte, version freshness.CommitIndex) bool {
+		if !bytes.HasPrefix(key, prefix) {
+			position := slices.IndexFunc(group.keys, func(other []byte) bool { return bytes.Equal(other, key) })
+			return group.recordStatus(position, value, version)
+		}
+		row := partition.Row{Suffix: key[len(prefix):], Value: value, Version: version}
+		if transfer.Size.GetBytes() <= request.MaxBytes {
+			transfer.AddRow(&row)
+		} else {
+			transfer.Size.AddRow(&row)
+		}
+		return transfer.Size.GetBytes() <= sizeFactor*request.MaxBytes
+	}
+	index, err := partitioned.ScanPartition(prefix, group.keys[1:], addRow)
+	switch {
+	case err != nil:
+		return nil, err
+	case transfer.Size.GetBytes() > request.MaxBytes:
+		return &partition.Transfer{ExcessBytes: transfer.Size.GetBytes()}, nil
+	case dataset.GetTracker().GetLineage().GetLast() != lineage.GetLast():
+		return nil, errors.New("the node's lineage has changed during the read")
+	}
+	// Every key of the partition that has no row gets the answer of such a key.
+	absence := lookup.Item{Key: prefix, Answer: lookup.Answer{State: lookup.StateAnswered}}
+	stampItem(dataset, &absence, index)
+	if group.applyStatuses(&absence); absence.State != lookup.StateAnswered {
+		return nil, errors.New(absence.Reason)
+	}
+	transfer.Index, transfer.AbsentFrom, transfer.BlockedViews = index, absence.ValidFrom, absence.BlockedViews
+	transfer.Lineage = lineage.EncodeRange(index, index)
+	return transfer, nil
+}

@@ -1,0 +1,163 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/betterfield/freshpath/internal/client/routing"
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/rowcache"
+	"github.com/betterfield/freshpath/internal/rowcache/partition"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	// planInterval separates two rounds of the choice of partitions. Without misses there are none.
+	planInterval = 200 * time.Millisecond
+	// maxLoadCount partitions are loaded at a time, each from the first of maxLoadReplicas replicas that sends it.
+	maxLoadCount    = 4
+	maxLoadReplicas = 2
+	// transferTimeout covers one sender's queue, its reply, and the stream's arrival at the reply's index.
+	transferTimeout = 4 * time.Second
+)
+
+// partitionLoads fetches partitions on connections of their own, so that no fill waits behind one.
+type partitionLoads struct {
+	pool *routing.Pool
+	// expectedBytes keeps the replies in flight below the unsent output that a sender allows one connection.
+	expectedBytes *semaphore.Weighted
+}
+
+func newPartitionLoads(env *environment.Environment) *partitionLoads {
+	return &partitionLoads{
+		pool:          routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock),
+		expectedBytes: semaphore.NewWeighted(keyspace.MaxReadBytes),
+	}
+}
+
+// ReadPartition implements serving.PartitionReader.
+func (c *Cache) ReadPartition(request partition.Request) (*partition.Transfer, error) {
+	return c.layout.Load().getBaseDataset().rows.CopyPartition(request)
+}
+
+// choosePartitions loads and drops partitions until the dataset ends.
+func (d *dataset) choosePartitions() {
+	for watch.Sleep(d.ctx, planInterval) {
+		select {
+		case <-d.ctx.Done():
+		case <-d.planSignals:
+			d.transferPartitions(d.ctx, d.rows.PlanPartitions(), nil)
+		}
+	}
+}
+
+// loadPartitions makes partitions of an earlier ListPartitions complete, as far as they fit. It asks caches before the
+// replicas.
+func (d *dataset) loadPartitions(
+	ctx context.Context, partitions []rowcache.PartitionInfo, caches []topology.Node,
+) (loadedCount int) {
+	partitions = slices.Clone(partitions)
+	for i := range partitions {
+		// A partition may have grown since.
+		partitions[i].ByteCount *= 2
+	}
+	return d.transferPartitions(ctx, partitions, caches)
+}
+
+// transferPartitions is loadPartitions for the largest acceptable sizes.
+func (d *dataset) transferPartitions(
+	ctx context.Context, partitions []rowcache.PartitionInfo, caches []topology.Node,
+) int {
+	var loads errgroup.Group
+	loads.SetLimit(maxLoadCount)
+	var loadedCount atomic.Int64
+	for _, info := range partitions {
+		// The stream keeps no other partition up to date.
+		if d.view != nil || !d.request.Filter.Slots.Contains(keyspace.ComputeSlot([]byte(info.Prefix))) {
+			continue
+		}
+		loads.Go(func() error {
+			if ctx.Err() == nil && d.loadPartition(ctx, info, caches) {
+				loadedCount.Add(1)
+			}
+			return nil
+		})
+	}
+	_ = loads.Wait() // No goroutine returns an error.
+	return int(loadedCount.Load())
+}
+
+func (d *dataset) loadPartition(ctx context.Context, info rowcache.PartitionInfo, caches []topology.Node) bool {
+	load, expectedBytes := d.rows.BeginPartitionLoad(info), d.cache.partitionLoads.expectedBytes
+	if load == nil {
+		return false
+	}
+	defer load.End()
+	if expectedBytes.Acquire(ctx, int64(load.Request.MaxBytes)) != nil {
+		return false
+	}
+	defer expectedBytes.Release(int64(load.Request.MaxBytes))
+	outcome := "failed"
+	for _, address := range d.listPartitionSenders(caches) {
+		err := d.fetchPartition(ctx, load, d.cache.partitionLoads.pool.GetPeer(address))
+		if err == nil {
+			outcome = "loaded"
+			break
+		}
+		if errors.Is(err, partition.ErrTooLarge) {
+			outcome = "too_large"
+			break
+		}
+		d.cache.env.Logger.Debug("a partition was not loaded", "prefix", info.Prefix, "address", address, "error", err)
+	}
+	d.cache.metrics.partitionLoads.WithLabelValues(outcome).Inc()
+	return outcome == "loaded"
+}
+
+// listPartitionSenders omits the nodes that fills avoid.
+func (d *dataset) listPartitionSenders(caches []topology.Node) (addresses []string) {
+	for _, node := range caches {
+		if !d.cache.pool.GetPeer(node.NodeAddress).IsEjected() {
+			addresses = append(addresses, node.NodeAddress)
+		}
+	}
+	maxCount := len(addresses) + maxLoadReplicas
+	for _, peer := range d.upstreams.Load().peers {
+		if len(addresses) < maxCount && !peer.IsEjected() {
+			addresses = append(addresses, peer.Address)
+		}
+	}
+	return addresses
+}
+
+func (d *dataset) fetchPartition(ctx context.Context, load *rowcache.PartitionLoad, sender *routing.Peer) error {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	caller, err := sender.GetCaller(ctx)
+	if err != nil {
+		return err
+	}
+	if caller.Version < wire.PartitionReadVersion {
+		return fmt.Errorf("version=%d of the read service has no partitions", caller.Version)
+	}
+	payload, err := caller.Call(ctx, wire.MethodPartition, load.Request.AppendTo)
+	if err != nil {
+		return err
+	}
+	transfer, err := partition.DecodeTransfer(payload)
+	if err != nil {
+		return err
+	}
+	d.rows.Tracker.WaitForPosition(ctx, transfer.Index)
+	return load.InstallTransfer(transfer)
+}

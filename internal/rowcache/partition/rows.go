@@ -1,0 +1,290 @@
+package partition
+
+import (
+	"errors"
+	"iter"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
+	"github.com/betterfield/freshpath/internal/rowcache/offheap"
+)
+
+// MaxBytes bounds a partition, so that its transfer is one message and its compaction takes milliseconds.
+const MaxBytes = 32 << 20
+
+// A slot of the index holds a tag above a record's offset in units of recordAlignment. Zero is an empty slot.
+const (
+	slotBytes    = 4
+	tagShift     = 24
+	offsetMask   = 1<<tagShift - 1
+	minSlotCount = 16
+	// garbageDivisor is the share of a region that replaced records and tombstones may take.
+	garbageDivisor = 8
+	// maxReadAttempts bounds the retries of a reader during a write.
+	maxReadAttempts = 64
+	// prefetchBytes covers the usual record.
+	prefetchBytes = 96
+)
+
+// ErrTooLarge reports a partition above MaxBytes, or one with a value that a record cannot hold.
+var ErrTooLarge = errors.New("the partition or one of its values is too large")
+
+// Rows is the content of a complete partition. Get and the prefetch methods are safe at any time. The caller
+// serializes all others.
+type Rows struct {
+	// sequence is odd during a write, and from Free on.
+	sequence atomic.Uint32
+	// generation is that of every entry that Get returns.
+	generation uint32
+	slots      []uint32
+	// multiplier is random, so that a client cannot choose keys with adjacent slots.
+	multiplier uint64
+	// absentFrom is an index since which each key without a record has been absent.
+	absentFrom freshness.CommitIndex
+	prefix     string
+	region
+
+	allocator *Allocator
+	// end is the offset of the next record. recordCount omits the replaced records.
+	end, garbageBytes, recordCount int
+}
+
+func computeSlotCount(recordCount int) int { return max(minSlotCount, recordCount*4/3) }
+
+func roundUpToPages(byteCount int) int { return (byteCount + pageBytes - 1) &^ (pageBytes - 1) }
+
+// Size sums up rows, to the memory that Rows needs for them.
+type Size struct {
+	recordCount, recordBytes int
+}
+
+// AddRow counts row. A value that a record cannot hold makes the size exceed MaxBytes.
+func (s *Size) AddRow(row *Row) {
+	s.recordCount, s.recordBytes = s.recordCount+1, s.recordBytes+row.computeRecordBytes()
+	if !row.isStorable() {
+		s.recordBytes += MaxBytes
+	}
+}
+
+// GetBytes returns what Rows.GetBytes would.
+func (s *Size) GetBytes() int {
+	return roundUpToPages(computeSlotCount(s.recordCount)*slotBytes + s.recordBytes)
+}
+
+// build gives r a region with rows, which size counts.
+func (r *Rows) build(size Size, rows iter.Seq[*Row]) (err error) {
+	if size.GetBytes() > MaxBytes {
+		return ErrTooLarge
+	}
+	if r.region, err = r.allocator.allocateRegion(size.GetBytes() + 2*size.GetBytes()/garbageDivisor); err != nil {
+		return err
+	}
+	r.slots = offheap.GetArray[uint32](r.mapping, r.start, computeSlotCount(size.recordCount))
+	clear(r.slots)
+	r.end, r.multiplier = len(r.slots)*slotBytes, rand.Uint64()|1
+	key := []byte(r.prefix)
+	for row := range rows {
+		key = append(key[:len(r.prefix)], row.Suffix...)
+		hash := change.ComputeKeyHash(key)
+		position, _ := r.findRecord(hash, row.Suffix, new(Row))
+		r.appendRecord(hash, position, row)
+	}
+	return nil
+}
+
+// GetBytes returns the resident memory of r.
+func (r *Rows) GetBytes() int { return roundUpToPages(r.end) }
+
+// ComputeMeanRowBytes returns about the mean length of a key and its value.
+func (r *Rows) ComputeMeanRowBytes() int {
+	recordBytes := r.end - len(r.slots)*slotBytes - r.garbageBytes
+	return len(r.prefix) + max(0, recordBytes/max(1, r.recordCount)-headerBytes)
+}
+
+// Free returns the memory. Afterwards Get has no result, and no other method may be called.
+func (r *Rows) Free() {
+	r.beginWrite()
+	r.allocator.freeRegion(r.region)
+}
+
+// beginWrite makes the sequence number odd. The load keeps later plain stores from becoming visible first on
+// processors with weak ordering.
+func (r *Rows) beginWrite() {
+	r.sequence.Add(1)
+	r.sequence.Load()
+}
+
+// locateSlot returns the first position that can hold hash, and the tag of its slot.
+func (r *Rows) locateSlot(hash uint64) (position int, tag uint32) {
+	mixed := hash * r.multiplier
+	return int(mixed >> 32 * uint64(len(r.slots)) >> 32), uint32(mixed) &^ offsetMask
+}
+
+// findTag returns the first slot from position on that is empty or has tag. After arbitrary bytes it can be any.
+func (r *Rows) findTag(position int, tag uint32) (_ int, slot uint32) {
+	for range r.slots {
+		if position >= len(r.slots) {
+			position = 0
+		}
+		if slot = r.slots[position]; slot == 0 || slot&^offsetMask == tag {
+			return position, slot
+		}
+		position++
+	}
+	return 0, 0
+}
+
+// findRecord returns the slot's position and the size of the record of suffix, which it decodes into row. Without
+// one, it returns the position for a new slot and zero.
+func (r *Rows) findRecord(hash uint64, suffix []byte, row *Row) (position, recordBytes int) {
+	position, tag := r.locateSlot(hash)
+	for range r.slots {
+		var slot uint32
+		if position, slot = r.findTag(position, tag); slot == 0 {
+			break
+		}
+		recordBytes = row.decodeRecord(r.bytes, getOffset(slot))
+		if recordBytes > 0 && string(row.Suffix) == string(suffix) {
+			return position, recordBytes
+		}
+		position++
+	}
+	return position, 0
+}
+
+func getOffset(slot uint32) int { return int(slot&offsetMask) * recordAlignment }
+
+// PrefetchSlot starts to load the slot of hash into the processor's cache.
+func (r *Rows) PrefetchSlot(hash uint64) {
+	position, _ := r.locateSlot(hash)
+	prefetch.Load(&r.slots[position])
+}
+
+// PrefetchRecord follows PrefetchSlot, and starts to load the record.
+func (r *Rows) PrefetchRecord(hash uint64) {
+	if _, slot := r.findTag(r.locateSlot(hash)); slot != 0 && getOffset(slot) < len(r.bytes) {
+		record := r.bytes[getOffset(slot):]
+		prefetch.LoadSlice(record[:min(len(record), prefetchBytes)])
+	}
+	runtime.KeepAlive(r)
+}
+
+// Peek sets entry to the value or the absence of key. Its Value aliases r until the next write.
+func (r *Rows) Peek(hash uint64, key []byte, entry *entrytable.Entry) {
+	var row Row
+	if _, recordBytes := r.findRecord(hash, key[len(r.prefix):], &row); recordBytes == 0 {
+		row = Row{Version: r.absentFrom, IsDeleted: true}
+	}
+	entry.Value, entry.ValidFrom, entry.Found = row.Value, row.Version, !row.IsDeleted
+	entry.Generation, entry.AsOf, entry.Moment = r.generation, 0, freshness.UnknownMoment
+}
+
+// Get is Peek beside the writer, with a Value that copyValue returned. It reports false if r is freed or a write
+// lasts. copyValue can run more than once, and must not retain its argument.
+func (r *Rows) Get(hash uint64, key []byte, entry *entrytable.Entry, copyValue func([]byte) []byte) bool {
+	for range maxReadAttempts {
+		before := r.sequence.Load()
+		if before%2 != 0 {
+			continue
+		}
+		if r.Peek(hash, key, entry); entry.Found {
+			entry.Value = copyValue(entry.Value)
+		}
+		offheap.OrderEarlierLoads()
+		if r.sequence.Load() == before {
+			return true
+		}
+	}
+	return false
+}
+
+// ApplyChange applies the next change of the partition. It returns r, or a compacted copy that replaces r, which the
+// caller then frees. After an error r lacks the change.
+func (r *Rows) ApplyChange(hash uint64, key []byte, entry *entrytable.Entry) (*Rows, error) {
+	row := Row{Suffix: key[len(r.prefix):], Version: entry.ValidFrom, IsDeleted: !entry.Found}
+	if entry.Found {
+		row.Value = entry.Value
+	}
+	if !row.isStorable() {
+		return r, ErrTooLarge
+	}
+	if r.putRow(hash, &row) {
+		return r, nil
+	}
+	compacted, err := r.compactRecords(&row)
+	if err != nil {
+		return r, err
+	}
+	return compacted, nil
+}
+
+// putRow reports false, and changes nothing, if r must be compacted.
+func (r *Rows) putRow(hash uint64, row *Row) bool {
+	var previous Row
+	position, previousBytes := r.findRecord(hash, row.Suffix, &previous)
+	recordBytes := row.computeRecordBytes()
+	isInPlace := recordBytes <= previousBytes && previousBytes-recordBytes <= maxSlackBytes
+	switch {
+	case previousBytes == 0 && row.IsDeleted:
+		return true
+	case r.garbageBytes > max(pageBytes, r.end/garbageDivisor):
+		return false
+	case !isInPlace && (r.end+recordBytes > len(r.bytes) || 8*r.recordCount >= 7*len(r.slots)):
+		return false
+	}
+	r.beginWrite()
+	defer r.sequence.Add(1)
+	record := r.bytes[getOffset(r.slots[position]):][:previousBytes]
+	if previousBytes > 0 && previous.IsDeleted {
+		r.garbageBytes = max(0, r.garbageBytes-previousBytes)
+	}
+	if isInPlace {
+		row.encodeRecord(record)
+		recordBytes = previousBytes
+	} else {
+		if previousBytes > 0 {
+			clear(record[:8])
+			r.garbageBytes, r.recordCount = r.garbageBytes+previousBytes, r.recordCount-1
+		}
+		r.appendRecord(hash, position, row)
+	}
+	if row.IsDeleted {
+		r.garbageBytes += recordBytes
+	}
+	return true
+}
+
+func (r *Rows) appendRecord(hash uint64, position int, row *Row) {
+	_, tag := r.locateSlot(hash)
+	row.encodeRecord(r.bytes[r.end:][:row.computeRecordBytes()])
+	r.slots[position] = tag | uint32(r.end/recordAlignment)
+	r.end, r.recordCount = r.end+row.computeRecordBytes(), r.recordCount+1
+}
+
+func (r *Rows) getRecords() []byte { return r.bytes[len(r.slots)*slotBytes : r.end] }
+
+// compactRecords returns a copy of r with next. It keeps the tombstones of the transaction of next: at that index, a
+// key that the transaction has yet to add is not absent.
+func (r *Rows) compactRecords(next *Row) (*Rows, error) {
+	compacted := &Rows{generation: r.generation, absentFrom: r.absentFrom, prefix: r.prefix, allocator: r.allocator}
+	keptRows := func(yield func(*Row) bool) {
+		for _, row := range iterateRecords(r.getRecords()) {
+			if row.IsDeleted && row.Version < next.Version {
+				compacted.absentFrom = max(compacted.absentFrom, row.Version)
+			} else if string(row.Suffix) != string(next.Suffix) && !yield(row) {
+				return
+			}
+		}
+		yield(next)
+	}
+	var size Size
+	for row := range keptRows {
+		size.AddRow(row)
+	}
+	return compacted, compacted.build(size, keptRows)
+}

@@ -1,0 +1,205 @@
+package rowcache
+
+import (
+	"hash/maphash"
+
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+)
+
+// A partition is complete while that costs less memory than entries for the keys that are read would. Time is counted
+// in misses of the entry table. A partition's horizon is the number of misses that would fill the table with its
+// entries: a key that is read less often than once in that time is not worth an entry. Its score is the memory of
+// entries for the distinct keys that are read in one horizon, divided by its own (journal/complete-partitions.md).
+const (
+	// A score of minLoadScore loads a partition. It is below one because the last miss of a request costs a whole fill.
+	minLoadScore = 1. / 2
+	// minIdleMemoryScore applies while half of the memory is unused. The fills so far have then cost about a transfer.
+	minIdleMemoryScore = 1. / 8
+	// A partition is dropped once its score over keptHorizonCount horizons has been below minKeptScore for
+	// minFailedRoundCount rounds, so that a burst of misses does not drop it.
+	minKeptScore        = 1. / 3
+	keptHorizonCount    = 2
+	minFailedRoundCount = 15
+	// retryRoundCount rounds follow a failed load.
+	retryRoundCount = 25
+	// maxPlannedCount bounds the loads of one round.
+	maxPlannedCount = 256
+
+	// entryOverheadBytes is the header of an entry with its share of the index.
+	entryOverheadBytes = 36
+	// minPartitionBytes is one page.
+	minPartitionBytes = 4 << 10
+	// A partition is measured from its minTrackedMissCount-th miss on. Those that are not complete are limited to one
+	// for each bytesPerCandidate of the memory.
+	minTrackedMissCount = 16
+	bytesPerCandidate   = 32 << 10
+	minCandidateCount   = 256
+	missCounterCount    = 1 << 14
+	maxPrefixBytes      = 256
+)
+
+// partitionUsage holds the measurements of one partition.
+type partitionUsage struct {
+	// startedAt is the Store's missCount at which the partition's sketch was cleared.
+	startedAt uint64
+	// missCount and missedBytes sum up its missed entries, and decay by half with each measurement.
+	missCount, missedBytes float64
+	// hasNewMiss and wasMissed cover the time since the last round, and that since startedAt.
+	hasNewMiss, wasMissed bool
+	isLoading             bool
+	// minBytes is its size as far as that is known.
+	minBytes int
+	// score is that of its load or of its last whole measurement.
+	score                   float64
+	passedRound, retryRound int
+}
+
+// partitionPolicy is guarded by the Store's lock.
+type partitionPolicy struct {
+	round int
+	// missCounters finds the prefixes that miss often. Another prefix decrements a counter, and takes it at zero.
+	missCounters *[missCounterCount]missCounter
+}
+
+type missCounter struct{ fingerprint, count uint16 }
+
+// RecordMiss counts a fetched key, and reports whether PlanPartitions has something to decide. mayBeComplete says that
+// the caller can load partitions of d. The caller holds the Store's lock.
+func (d *Dataset) RecordMiss(key, value []byte, mayBeComplete bool) (needsPlan bool) {
+	d.store.missCount++
+	if prefix := keyspace.GetPartitionPrefix(key); mayBeComplete && prefix != nil && len(prefix) <= maxPrefixBytes {
+		tracked := d.partitions.findPartition(prefix)
+		if tracked == nil && d.countUntrackedMiss(prefix) && d.countCandidates() < d.store.getMaxCandidateCount() {
+			tracked = d.trackPartition(string(prefix))
+		}
+		if tracked != nil {
+			usage := &tracked.usage
+			usage.missCount, usage.hasNewMiss, usage.wasMissed = usage.missCount+1, true, true
+			usage.missedBytes += float64(entryOverheadBytes + len(key) + len(value))
+		}
+	}
+	return !d.partitions.isEmpty()
+}
+
+// countUntrackedMiss reports whether prefix has had minTrackedMissCount misses.
+func (d *Dataset) countUntrackedMiss(prefix []byte) bool {
+	if d.policy.missCounters == nil {
+		d.policy.missCounters = new([missCounterCount]missCounter)
+	}
+	hash := maphash.Bytes(d.partitions.seed, prefix)
+	counter, fingerprint := &d.policy.missCounters[hash%missCounterCount], uint16(hash>>48)
+	if counter.count > 0 && counter.fingerprint != fingerprint {
+		counter.count--
+		return false
+	}
+	counter.fingerprint, counter.count = fingerprint, (counter.count+1)%minTrackedMissCount
+	return counter.count == 0
+}
+
+func (d *Dataset) countCandidates() int {
+	return d.partitions.count - int(d.store.partitionCount.Load())
+}
+
+func (s *Store) getMaxCandidateCount() int {
+	return max(minCandidateCount, s.maxBytes/bytesPerCandidate)
+}
+
+func (d *Dataset) trackPartition(prefix string) *trackedPartition {
+	tracked := d.partitions.addPartition(prefix)
+	tracked.usage.startedAt, tracked.usage.minBytes = d.store.missCount, minPartitionBytes
+	return tracked
+}
+
+func (d *Dataset) recordInstallation(tracked *trackedPartition, score float64) {
+	usage, byteCount := &tracked.usage, tracked.rows.Load().GetBytes()
+	if usage.missCount > 0 {
+		// The plan has divided by a lower bound.
+		score *= float64(usage.minBytes) / float64(byteCount)
+	}
+	usage.score, usage.minBytes, usage.passedRound, usage.retryRound = score, byteCount, d.policy.round, 0
+}
+
+func (d *Dataset) restartMeasurement(tracked *trackedPartition) {
+	usage := &tracked.usage
+	usage.startedAt, usage.wasMissed = d.store.missCount, false
+	usage.missCount, usage.missedBytes = usage.missCount/2, usage.missedBytes/2
+	tracked.readKeys.clearKeys()
+}
+
+// countHorizons returns the length of the partition's measurement so far, for entries of entryBytes.
+func (d *Dataset) countHorizons(tracked *trackedPartition, entryBytes float64) float64 {
+	return float64(d.store.missCount-tracked.usage.startedAt) * entryBytes / float64(d.store.getTableLimit())
+}
+
+// PlanPartitions is one round of the policy. It drops the partitions that no longer pay, and returns those to be
+// loaded, each with the largest size that would pay. A round changes the table's limit by at most about half, because
+// that limit sets every horizon.
+func (d *Dataset) PlanPartitions() (planned []PartitionInfo) {
+	d.store.Lock()
+	defer d.store.Unlock()
+	d.policy.round++
+	var failed []PartitionInfo
+	for tracked := range d.partitions.iteratePartitions() {
+		if tracked.rows.Load() != nil {
+			failed = d.reviewCompletePartition(tracked, failed)
+		} else if !tracked.usage.isLoading {
+			planned = d.reviewCandidate(tracked, planned)
+		}
+	}
+	sortByScore(failed)
+	for i, endLimit := len(failed)-1, d.store.getTableLimit()*3/2; i >= 0 && d.store.getTableLimit() < endLimit; i-- {
+		d.dropPartition(d.findPartition([]byte(failed[i].Prefix)))
+	}
+	sortByScore(planned)
+	count := 0
+	for room := d.store.getTableLimit() / 2; count < min(len(planned), maxPlannedCount) && room > 0; count++ {
+		room -= 2 * planned[count].ByteCount
+	}
+	return planned[:count]
+}
+
+// reviewCompletePartition appends tracked to failed if it is to be dropped.
+func (d *Dataset) reviewCompletePartition(tracked *trackedPartition, failed []PartitionInfo) []PartitionInfo {
+	rows, usage := tracked.rows.Load(), &tracked.usage
+	entryBytes := float64(entryOverheadBytes + rows.ComputeMeanRowBytes())
+	horizonCount := d.countHorizons(tracked, entryBytes)
+	if horizonCount < keptHorizonCount {
+		return failed
+	}
+	usage.minBytes = rows.GetBytes()
+	readBytes := tracked.readKeys.estimateCount() * entryBytes * keptHorizonCount / horizonCount
+	usage.score = readBytes / float64(usage.minBytes)
+	d.restartMeasurement(tracked)
+	if usage.score >= minKeptScore {
+		usage.passedRound = d.policy.round
+	} else if d.policy.round-usage.passedRound >= minFailedRoundCount {
+		failed = append(failed, PartitionInfo{Prefix: tracked.prefix, Score: usage.score})
+	}
+	return failed
+}
+
+// reviewCandidate appends tracked to planned if it is to be loaded, and stops measuring it if it is far from that.
+func (d *Dataset) reviewCandidate(tracked *trackedPartition, planned []PartitionInfo) []PartitionInfo {
+	store, usage := d.store, &tracked.usage
+	entryBytes := max(entryOverheadBytes, usage.missedBytes/max(1, usage.missCount))
+	horizonCount := d.countHorizons(tracked, entryBytes)
+	if !usage.hasNewMiss && horizonCount < 1 {
+		return planned
+	}
+	readBytes := tracked.readKeys.estimateCount() * entryBytes / max(1, horizonCount)
+	idleBytes := store.maxBytes/2 - int(store.GetStatistics().ResidentBytes)
+	maxBytes := max(int(readBytes/minLoadScore), min(int(readBytes/minIdleMemoryScore), idleBytes))
+	maxBytes = min(maxBytes, store.getTableLimit()/2, store.computePartitionRoom(), store.getMaxPartitionBytes())
+	score, hasNewMiss := readBytes/float64(usage.minBytes), usage.hasNewMiss
+	usage.hasNewMiss = false
+	switch {
+	case hasNewMiss && maxBytes >= usage.minBytes && d.policy.round >= usage.retryRound:
+		return append(planned, PartitionInfo{Prefix: tracked.prefix, ByteCount: maxBytes, Score: score})
+	case horizonCount < 1:
+	case !usage.wasMissed || score < minIdleMemoryScore && d.countCandidates() > store.getMaxCandidateCount()/2:
+		d.partitions.removePartition(tracked)
+	default:
+		d.restartMeasurement(tracked)
+	}
+	return planned
+}

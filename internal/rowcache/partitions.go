@@ -1,0 +1,138 @@
+package rowcache
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
+	"github.com/betterfield/freshpath/internal/rowcache/partition"
+)
+
+// PartitionInfo describes a complete partition, or one to be loaded.
+type PartitionInfo struct {
+	// Prefix is a result of keyspace.GetPartitionPrefix.
+	Prefix    string
+	ByteCount int
+	// Score is the memory that entries of its recently read keys would take, as a multiple of ByteCount.
+	Score float64
+}
+
+func sortByScore(partitions []PartitionInfo) {
+	slices.SortFunc(partitions, func(a, b PartitionInfo) int {
+		return cmp.Or(cmp.Compare(b.Score, a.Score), cmp.Compare(a.Prefix, b.Prefix))
+	})
+}
+
+// ListPartitions returns the complete partitions, the highest Score first.
+func (d *Dataset) ListPartitions() (partitions []PartitionInfo) {
+	d.store.Lock()
+	for tracked := range d.partitions.iteratePartitions() {
+		if rows := tracked.rows.Load(); rows != nil {
+			partitions = append(partitions, PartitionInfo{tracked.prefix, rows.GetBytes(), tracked.usage.score})
+		}
+	}
+	d.store.Unlock()
+	sortByScore(partitions)
+	return partitions
+}
+
+// ClosePartitions frees the complete partitions of a Dataset whose stream has ended, and refuses later ones.
+func (d *Dataset) ClosePartitions() {
+	d.store.Lock()
+	defer d.store.Unlock()
+	d.isClosed = true
+	d.dropPartitions("")
+}
+
+// CopyPartition answers request from a complete partition.
+func (d *Dataset) CopyPartition(request partition.Request) (*partition.Transfer, error) {
+	d.store.Lock()
+	rows := d.findRows([]byte(request.Prefix))
+	if rows == nil {
+		d.store.Unlock()
+		return nil, fmt.Errorf("partition=%.80q is not complete here", request.Prefix)
+	}
+	position, statuses := d.window.through, d.getStatuses()
+	snapshot, transfer := rows.CopySnapshot(), &partition.Transfer{
+		Index: position, Lineage: d.Tracker.GetLineage().EncodeRange(position, position),
+		BlockedViews: statuses.streamed.views.ComputeUnion(statuses.reported.views),
+	}
+	d.store.Unlock()
+	sortedRows, absentFrom := snapshot.SortRows()
+	for row := range sortedRows {
+		transfer.AddRow(row)
+	}
+	if transfer.AbsentFrom = absentFrom; transfer.Size.GetBytes() > request.MaxBytes {
+		return &partition.Transfer{ExcessBytes: transfer.Size.GetBytes()}, nil
+	}
+	return transfer, nil
+}
+
+// The methods below require the Store's lock.
+
+// findRows returns nil unless the partition of key is complete.
+func (d *Dataset) findRows(key []byte) *partition.Rows {
+	if tracked := d.findPartition(key); tracked != nil {
+		return tracked.rows.Load()
+	}
+	return nil
+}
+
+func (d *Dataset) findPartition(key []byte) *trackedPartition {
+	if d.partitions.isEmpty() {
+		return nil
+	}
+	return d.partitions.findPartition(keyspace.GetPartitionPrefix(key))
+}
+
+// updatePartition applies next to its partition, if that is complete, and keeps the replaced version for pinned reads.
+// A partition that outgrows the memory returns to keys.
+func (d *Dataset) updatePartition(next *windowChange) {
+	tracked := d.findPartition(next.key)
+	if tracked == nil || tracked.rows.Load() == nil {
+		return
+	}
+	rows := tracked.rows.Load()
+	var replaced entrytable.Entry
+	if rows.Peek(next.hash, next.key, &replaced); next.replaced.index == 0 {
+		d.keepReplacedVersion(next, &replaced)
+	}
+	if !replaced.Found && negativecontrol.IsEnabled(negativecontrol.FalseAbsences) {
+		return
+	}
+	previousBytes, entry := rows.GetBytes(), next.convertToEntry()
+	updated, err := rows.ApplyChange(next.hash, next.key, &entry)
+	if updated != rows {
+		tracked.rows.Store(updated)
+		rows.Free()
+	}
+	d.store.addPartitionBytes(updated.GetBytes() - previousBytes)
+	if err != nil || d.store.computePartitionRoom() < 0 || updated.GetBytes() > d.store.getMaxPartitionBytes() {
+		tracked.usage.minBytes = 2 * updated.GetBytes()
+		d.dropPartition(tracked)
+	}
+}
+
+// dropPartition keeps the measurements, so a partition that was dropped for another cause than its score returns soon.
+func (d *Dataset) dropPartition(tracked *trackedPartition) {
+	if rows := tracked.rows.Swap(nil); rows != nil {
+		byteCount := rows.GetBytes()
+		rows.Free()
+		d.store.addPartitionBytes(-byteCount)
+		d.store.partitionCount.Add(-1)
+		d.store.droppedPartitionCount.Add(1)
+	}
+}
+
+// dropPartitions drops those whose keys start with prefix.
+func (d *Dataset) dropPartitions(prefix string) {
+	for tracked := range d.partitions.iteratePartitions() {
+		if strings.HasPrefix(tracked.prefix, prefix) {
+			d.dropPartition(tracked)
+		}
+	}
+}
