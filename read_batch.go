@@ -50,7 +50,7 @@ func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, r
 	}
 	c := s.client
 	defer c.openReads.EndRead()
-	if !c.openReads.AdmitRead(c.clock) {
+	if !c.openReads.AdmitRead(c.router, keys) {
 		for i := range results {
 			results[i] = Result{Err: errOpenReads}
 		}
@@ -157,7 +157,7 @@ func (s *Session) prepareRead(ctx context.Context, state *readState, keys []stri
 		}
 		state.tables = append(state.tables, table)
 		batch.AddKey(key, floor)
-		batch.Items[i].Group, batch.Items[i].DefinitionID = group, table.DefinitionID
+		batch.Items[i].Group, batch.Items[i].DefinitionID, batch.Items[i].ShedRank = group, table.DefinitionID, table.ShedRank
 		if usesLocalCache && c.localCache.AnswerItem(&batch.Items[i], text, table, batch, state.startedAt) {
 			state.localIndexes = append(state.localIndexes, i)
 		} else {

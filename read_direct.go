@@ -52,7 +52,7 @@ func (s *Session) readDirectly(ctx context.Context, keys []string, results []Res
 		return false, nil
 	}
 	d.floor = freshness.CommitIndex(s.GetFloor(d.table.Path))
-	d.read = s.client.router.Pool.StartRead(ctx, d.options, d.options.Timeout, replyBuffer, func(buffer []byte, timeout time.Duration) []byte {
+	d.read = s.client.router.Pool.StartRead(ctx, d.options, d.options.Timeout, d.table.ShedRank, replyBuffer, func(buffer []byte, timeout time.Duration) []byte {
 		header := lookup.RequestHeader{Budget: option.budget, Reserve: client.RequestedReserve, Timeout: timeout}
 		buffer = lookup.AppendUniformRequest(buffer, header, keys, d.floor, d.table.DefinitionID)
 		if d.table.Definition != "" {
@@ -63,8 +63,7 @@ func (s *Session) readDirectly(ctx context.Context, keys []string, results []Res
 	switch {
 	case s.decodeFreshReply(&d, results):
 		d.read.Accept()
-	case d.overloadedCount == len(keys):
-		d.read.AcceptOverload()
+	case d.overloadedCount == len(keys) && d.read.AcceptOverload():
 		for i := range results {
 			results[i] = Result{Err: d.refusal}
 		}

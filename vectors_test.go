@@ -42,6 +42,9 @@ func TestAgeVectors(t *testing.T) {
 	convertMilliseconds := func(count int64) time.Duration { return time.Duration(count) * time.Millisecond }
 	for _, vector := range vectors.LoadFile(t, ".").Ages {
 		runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+			// The answer of another cache would be younger than the vector's.
+			cluster.stops[1]()
+			cluster.stops[2]()
 			cluster.update(func() {
 				cluster.replyDelay = convertMilliseconds(vector.RoundTripMilliseconds)
 				// The cache adds the drift of its own clock.

@@ -19,7 +19,7 @@ import (
 type loadCommand struct {
 	clusterFlags
 	SourceAddress []string `placeholder:"HOST:PORT" help:"With --address: the http_address of every source node, for checking P5."`
-	Region        string   `help:"With --address: the region of the clients, under which a timeline also lists their reads."`
+	Region        string   `help:"The region of the clients, under which a timeline also lists their reads (default with --dir: every region)."`
 	Config        string   `placeholder:"F" help:"With --address: the cluster's configuration file (default: the one that the source nodes store)."`
 	// RegionDelay shows what a read in another region costs, so set it when a test diverts reads. It is off by default
 	// to keep runs comparable with those of earlier releases (journal/fault-injection.md).
@@ -79,8 +79,8 @@ func (c *loadCommand) Validate() error {
 	if c.ClientCount < 1 {
 		return fmt.Errorf("--client-count=%d must be at least 1", c.ClientCount)
 	}
-	if c.Dir != "" && (c.Config != "" || len(c.SourceAddress) > 0 || c.Region != "") {
-		return errors.New("--dir supplies the configuration, the source addresses and the regions; omit --config, --source-address and --region")
+	if c.Dir != "" && (c.Config != "" || len(c.SourceAddress) > 0) {
+		return errors.New("--dir supplies the configuration and the source addresses; omit --config and --source-address")
 	}
 	if c.RegionDelay && c.Dir == "" {
 		return errors.New("--region-delay needs --dir")
@@ -130,6 +130,11 @@ func (c *loadCommand) createHistoryFile() (*os.File, error) {
 func (c *loadCommand) findLocalTarget(ctx context.Context) (workload.Target, error) {
 	manifest, err := localcluster.ReadManifest(c.Dir)
 	target := workload.NewLocalTarget(manifest)
+	if err == nil && c.Region != "" {
+		if target = target.SelectRegion(c.Region); len(target.Regions) == 0 {
+			err = fmt.Errorf("--region=%q: the cluster in %s has no cache there", c.Region, c.Dir)
+		}
+	}
 	if err != nil || !c.RegionDelay {
 		return target, err
 	}

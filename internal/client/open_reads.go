@@ -4,40 +4,67 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 const (
 	// MaxOpenReads bounds the goroutines that wait in one Client. Scanning the stacks of many more takes the
 	// processor time that their replies need, so their number would only grow.
 	MaxOpenReads = 32768
-	// A client at its limit looks like a fixed set of callers, whose queue the caches let stand. So the limit is
-	// maxOverloadedReads until no read has been refused for overloadDuration.
+	// A client at its limit looks like a fixed set of callers, whose queue the caches let stand. So the limit of a
+	// lookup.ShedRank is maxOverloadedReads until none of its reads has been refused for overloadDuration.
 	maxOverloadedReads = MaxOpenReads / 8
 	overloadDuration   = 100 * time.Millisecond
+	// Both limits are higher by reservedReads for each rank in use that is shed earlier.
+	reservedReads = maxOverloadedReads / 4
 )
 
 // OpenReads limits the concurrent reads of a Client.
 type OpenReads struct {
 	count atomic.Int64
-	// refusedAt is the freshness.Moment of the last refusal.
-	refusedAt atomic.Uint64
+	// For each rank, these hold the freshness.Moment of the last read above maxOverloadedReads, and of the last refusal.
+	requestedAt, refusedAt [lookup.ShedRankCount]atomic.Uint64
 }
 
 // AdmitRead must be followed by EndRead, whatever it reports.
-func (o *OpenReads) AdmitRead(clientClock clock.Clock) bool {
+func (o *OpenReads) AdmitRead(router *Router, keys []string) bool {
 	count := o.count.Add(1)
 	if count <= maxOverloadedReads {
 		return true
 	}
-	now := clientClock.Now()
-	if count <= MaxOpenReads && freshness.Moment(o.refusedAt.Load()).ComputeAge(now) >= overloadDuration {
-		return true
+	now, rank := router.clock.Now(), router.GetRoutes().findShedRank(keys)
+	isRecent := func(moment *atomic.Uint64) bool {
+		return freshness.Moment(moment.Load()).ComputeAge(now) < overloadDuration
 	}
-	o.refusedAt.Store(uint64(freshness.NewMoment(now)))
-	return false
+	o.requestedAt[rank].Store(uint64(freshness.NewMoment(now)))
+	limit := int64(MaxOpenReads)
+	if isRecent(&o.refusedAt[rank]) {
+		limit = maxOverloadedReads
+	}
+	for other := rank + 1; other < lookup.ShedRankCount; other++ {
+		if isRecent(&o.requestedAt[other]) {
+			limit += reservedReads
+		}
+	}
+	if count > limit {
+		o.refusedAt[rank].Store(uint64(freshness.NewMoment(now)))
+	}
+	return count <= limit
 }
 
 // EndRead ends the read of an AdmitRead.
 func (o *OpenReads) EndRead() { o.count.Add(-1) }
+
+func (t *RouteTable) findShedRank(keys []string) lookup.ShedRank {
+	finder := lookup.RankFinder{FindTableRank: func(name []byte) lookup.ShedRank {
+		if table := t.FindTable(name); table != nil {
+			return table.ShedRank
+		}
+		return 0
+	}}
+	for _, key := range keys {
+		finder.AddKey(ViewBytes(key))
+	}
+	return finder.Rank
+}

@@ -51,7 +51,8 @@ type Router struct {
 	refresher   sync.WaitGroup
 }
 
-// DialRouter returns once a cache has described the cluster. ctx bounds only that, and gives the clock.
+// DialRouter returns once a cache has described the cluster, and those of the region are connected.
+// ctx bounds only that, and gives the clock.
 func DialRouter(ctx context.Context, options RouterOptions) (*Router, error) {
 	r := &Router{
 		options: options, clock: clock.FromContext(ctx),
@@ -64,10 +65,12 @@ func DialRouter(ctx context.Context, options RouterOptions) (*Router, error) {
 		return nil, err
 	}
 	r.Pool = routing.NewPool(r.endpoint, wire.ServiceClient, r.clock)
+	startedAt := time.Now()
 	if err := r.RefreshRoutes(ctx); err != nil {
 		r.Pool.Close()
 		return nil, err
 	}
+	r.connectToRegion(ctx, time.Since(startedAt))
 	refreshCtx, cancel := context.WithCancel(context.Background())
 	r.stopRefresh = cancel
 	r.refresher.Go(func() { r.refreshPeriodically(refreshCtx) })

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -14,6 +15,10 @@ import (
 // maxRefusalLatency is when a read with ReadOptions.RequiresFresh settles for a refusal or a degraded
 // answer that it has. It covers a dial, two handshakes and a read over a round trip of 80 ms.
 const maxRefusalLatency = 450 * time.Millisecond
+
+// hedgeDialDelay is how long a read waits before a hedge opens a connection to another region, or before it opens
+// one while the read itself waits for a handshake. Each handshake costs both ends as much as many reads.
+const hedgeDialDelay = 250 * time.Millisecond
 
 var errNoPeer = errors.New("no node holds the key")
 
@@ -35,8 +40,8 @@ type hedger struct {
 	hedgeAt                time.Duration
 	startedAt              time.Time
 	replyCount, retryCount int
-	// isRefused says that a reply has forbidden further attempts.
-	isRefused, isAnswered bool
+	// isRefused says that a reply has forbidden further attempts, and isShed that they may go only to spare capacity.
+	isRefused, isShed, isAnswered bool
 	// failure is the cause to give for items that no peer has answered or refused.
 	failure error
 }
@@ -145,18 +150,28 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 		return false
 	}
 	isRetry := h.replyCount > 0
-	next := h.selectPeer(isRetry)
+	mayFailOver := !latest.hasReplied && !latest.mayReply()
+	now := h.pool.clock.Now()
+	next := h.selectPeer(isRetry, func(peer *Peer) bool {
+		switch {
+		case h.isShed:
+			return peer.estimateExcess(now) < busyExcess
+		case isRetry || mayFailOver:
+			return true
+		}
+		return h.options.acceptsHedge(peer, h.peer, elapsed, now)
+	})
 	if next == nil {
 		return false
 	}
-	isFailover := !latest.hasReplied && (!latest.isOpen || latest.peer.IsSilent() && !next.IsSilent())
+	isFailover := mayFailOver && (!latest.isOpen || !next.IsSilent())
 	if !isFailover {
 		minCount := int64(minHedgeCount)
 		if isRetry {
 			minCount = minRetryCount
 		}
 		isFirstRetry := isRetry && h.retryCount == 0 && h.options.RequiresFresh
-		if next.isOverloaded() || isFirstRetry && !h.pool.breaker.admitRetry() || !h.admitAttempt(latest.peer, minCount) {
+		if isFirstRetry && !h.pool.breaker.admitRetry() || !h.admitAttempt(minCount) {
 			return false
 		}
 		if isRetry {
@@ -167,13 +182,33 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	return true
 }
 
-// selectPeer returns the best peer that has no attempt, or else one whose only attempt lost a connection
+// acceptsHedge reports whether peer may get the hedge of a read that has waited elapsed for first.
+func (o *ReadOptions) acceptsHedge(peer, first *Peer, elapsed time.Duration, now clock.Time) bool {
+	var dialDelay time.Duration
+	switch isRemote := o.isRemote(peer); {
+	case peer.isConnected():
+	case isRemote && !first.isConnected():
+		dialDelay = maxSilence
+	case isRemote || !first.isConnected():
+		dialDelay = hedgeDialDelay
+	}
+	return elapsed >= dialDelay && peer.estimateExcess(now) == 0
+}
+
+// hasHedgeTarget takes no lock.
+func (o *ReadOptions) hasHedgeTarget(first *Peer, elapsed time.Duration, now clock.Time) bool {
+	return slices.ContainsFunc(o.Peers, func(peer *Peer) bool {
+		return peer != first && o.acceptsHedge(peer, first, elapsed, now)
+	})
+}
+
+// selectPeer returns the best eligible peer that has no attempt, or else one whose only attempt lost a connection
 // that is being replaced.
-func (h *hedger) selectPeer(isRetry bool) (reconnected *Peer) {
+func (h *hedger) selectPeer(isRetry bool, isEligible func(*Peer) bool) (reconnected *Peer) {
 	for _, peer := range h.options.rankPeers(make([]*Peer, 0, 16), len(h.attempts)) {
 		isSamePeer := func(a attempt) bool { return a.peer == peer }
 		switch i := slices.IndexFunc(h.attempts, isSamePeer); {
-		case isRetry && !peer.acceptsRetry():
+		case isRetry && !peer.acceptsRetry() || !isEligible(peer):
 		case i < 0:
 			return peer
 		case reconnected == nil && !h.attempts[i].isOpen && !h.attempts[i].hasReplied && !slices.ContainsFunc(h.attempts[i+1:], isSamePeer):
@@ -190,7 +225,11 @@ func (h *hedger) startAttempt(ctx context.Context, peer *Peer, isRetry bool) {
 	if h.laterOutcomes == nil {
 		h.laterOutcomes = make(chan outcome, 2*len(h.options.Peers))
 	}
-	itemIndexes := slices.DeleteFunc(slices.Clone(h.itemIndexes), func(i int) bool { return isRetry && isFinalRefusal(&h.batch.Items[i].Answer) })
+	itemIndexes := slices.DeleteFunc(slices.Clone(h.itemIndexes), func(i int) bool {
+		answer := &h.batch.Items[i].Answer
+		return isRetry && isFinalRefusal(answer) && answer.Code != lookup.CodeOverloaded
+	})
+	h.options.connectIfRemote(peer)
 	elapsed := time.Since(h.startedAt)
 	request := appendRequest(nil, h.batch, itemIndexes, limitTimeout(ctx, h.timeout-elapsed))
 	method := wire.MethodRead
@@ -200,15 +239,25 @@ func (h *hedger) startAttempt(ctx context.Context, peer *Peer, isRetry bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	h.cancels = append(h.cancels, cancel)
 	go func(result outcome, outcomes chan<- outcome) {
-		var caller *wire.Caller
-		if caller, result.err = peer.GetCaller(ctx); result.err == nil {
-			result.sentAt = peer.pool.clock.Now()
-			result.payload, result.err = caller.Call(ctx, method, wire.EncodeBytes(request))
+		caller, err := peer.GetCaller(ctx)
+		if result.sentAt = peer.pool.clock.Now(); err == nil {
+			_, err = caller.StartCall(method, wire.EncodeBytes(request), func(payload []byte, err error) {
+				if err == nil {
+					peer.observeReply(payload)
+				}
+				if ctx.Err() == nil {
+					result.payload, result.err = slices.Clone(payload), err
+					outcomes <- result
+				}
+			})
 		}
-		outcomes <- result
+		if err != nil {
+			result.err = err
+			outcomes <- result
+		}
 	}(outcome{attemptIndex: len(h.attempts)}, h.laterOutcomes)
 	h.attempts = append(h.attempts, attempt{peer: peer, itemIndexes: itemIndexes, isOpen: true})
-	h.hedgeAt = elapsed + h.options.HedgeDelay + estimateMaxLatency(peer.FindCaller())
+	h.hedgeAt = elapsed + h.options.HedgeDelay + peer.estimateMaxLatency()
 }
 
 // recordOutcome reports whether result ends the read.
@@ -227,7 +276,10 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 	// A peer that was asked earlier may still answer what this one refuses.
 	awaitsEarlierPeer := slices.ContainsFunc(earlier, attempt.mayReply)
 	h.replyCount++
-	if h.options.RequiresFresh && !awaitsEarlierPeer {
+	if result.progress == progressShed {
+		// The node can have deferred the read for longer than maxRefusalLatency.
+		h.isShed, h.timeout = true, min(h.timeout, time.Since(h.startedAt)+maxRefusalLatency)
+	} else if h.options.RequiresFresh && !awaitsEarlierPeer && !h.isShed {
 		h.timeout = min(h.timeout, maxRefusalLatency)
 	}
 	if result.progress != progressAnswered {
@@ -237,14 +289,23 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 	ended.peer.recordWin()
 	h.isAnswered = true
 	// A win by a peer that was late too is a sign of an overload, which an ejection would make worse.
-	if h.pool.clock.Now().Sub(result.sentAt) <= h.options.HedgeDelay+ended.peer.GetRoundTrip() {
+	if now := h.pool.clock.Now(); now.Sub(result.sentAt) <= h.options.HedgeDelay+ended.peer.GetRoundTrip() {
 		for _, loser := range earlier {
-			if loser.hasReplied && h.options.RequiresFresh {
-				loser.peer.recordLoss(refusalLossScore)
-			} else if !loser.isOpen || !loser.peer.isBacklogged() {
-				loser.peer.recordLoss(lateLossScore)
-			}
+			h.scoreLoser(loser, now)
 		}
 	}
 	return true
+}
+
+// scoreLoser blames neither a node that is only busy, nor one whose stream has yet to reach the read's floor.
+func (h *hedger) scoreLoser(loser attempt, now clock.Time) {
+	hasFloor := func(i int) bool { return h.batch.Items[i].Floor > 0 }
+	switch peer := loser.peer; {
+	case loser.hasReplied && h.isShed:
+	case loser.hasReplied && h.options.RequiresFresh:
+		peer.recordLoss(refusalLossScore)
+	case loser.isOpen && peer.isWaitingForFloors(now) && slices.ContainsFunc(h.itemIndexes, hasFloor):
+	case !loser.isOpen || !peer.isBacklogged():
+		peer.recordLoss(lateLossScore)
+	}
 }

@@ -45,6 +45,8 @@ type Peer struct {
 	// isCatchingUp says that the node is ejected only because it was silent.
 	isCatchingUp atomic.Bool
 	ranking
+	reportedState
+	throttle throttle
 
 	// These belong to the goroutine of maintainConnection. silentAt is zero unless the node is silent.
 	silentAt      time.Time
@@ -75,6 +77,8 @@ func (p *Peer) IsSilent() bool { return p.link.Load().isSilent }
 
 // IsSuspect reports whether the node is silent, or keeps being ejected within backoffResetDelay.
 func (p *Peer) IsSuspect() bool { return p.IsSilent() || p.isEjectedRepeatedly.Load() }
+
+func (p *Peer) isConnected() bool { return p.link.Load().caller != nil }
 
 // GetRoundTrip returns the lowest round trip measured on the current connection, or zero before any.
 func (p *Peer) GetRoundTrip() time.Duration {
@@ -196,6 +200,7 @@ func (p *Peer) runConnection(ctx context.Context) error {
 	defer caller.Close()
 	defer context.AfterFunc(ctx, caller.Close)()
 	defer p.isEjectedRepeatedly.Store(false)
+	p.report.Store(nil)
 	p.endEjection()
 	p.endSilence(caller)
 	idleCheck := time.NewTicker(idleTimeout)
@@ -245,7 +250,7 @@ func (p *Peer) detectSilence(caller *wire.Caller) error {
 	}
 	pingErrors := make(chan error, 1)
 	go func() { pingErrors <- p.sendPing(caller) }()
-	timeout, pingedAt := minSilence+estimateMaxLatency(caller), time.Now()
+	timeout, pingedAt := minSilence+p.estimateMaxLatency(), time.Now()
 	for delay := timeout; !p.IsSilent(); delay = time.Since(pingedAt) / 4 {
 		startedAt := time.Now()
 		select {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -23,8 +22,6 @@ const (
 
 	// maxBacklogAllowance bounds how much a node's recent latency postpones hedges and the detection of its silence.
 	maxBacklogAllowance = 150 * time.Millisecond
-	// overloadDuration is how long after a refusal for an overload a peer is neither hedged nor sent a hedge.
-	overloadDuration = 5 * time.Second
 	// maxLocalAttempts precede one in another region, because the nodes of a region often fail together.
 	maxLocalAttempts = 2
 
@@ -45,8 +42,6 @@ type ranking struct {
 	lossScore, slowScore, overdueCount atomic.Int32
 	// balancedAt is the clock.Time of the last change of slowScore.
 	balancedAt atomic.Int64
-	// overloadedAt is the freshness.Moment of the last refusal with lookup.CodeOverloaded.
-	overloadedAt atomic.Uint64
 }
 
 func (p *Peer) recordWin() {
@@ -71,36 +66,37 @@ func (p *Peer) recordLoss(score int32) {
 
 // estimateMaxLatency returns the round trip plus an allowance for the node's backlog. A node at its capacity
 // must keep its reads, which would cost several times as much on a node that lacks their keys.
-func estimateMaxLatency(caller *wire.Caller) time.Duration {
+func (p *Peer) estimateMaxLatency() time.Duration {
+	caller := p.link.Load().caller
 	if caller == nil {
 		return 0
 	}
-	return caller.GetLatency().RoundTrip + min(2*estimateBacklog(caller), maxBacklogAllowance)
+	return caller.GetLatency().RoundTrip + min(2*p.estimateBacklog(caller), maxBacklogAllowance)
 }
 
-// estimateBacklog returns how long nearly every read waits on the node.
-func estimateBacklog(caller *wire.Caller) time.Duration {
-	if caller.IsDeferring() {
-		return maxBacklogAllowance
-	}
+// estimateBacklog returns how long nearly every read waits, in the node's own queue or for its disk or the network.
+func (p *Peer) estimateBacklog(caller *wire.Caller) time.Duration {
 	latency := caller.GetLatency()
-	return max(0, latency.P20-latency.RoundTrip-slowMargin)
+	backlog := max(0, latency.P20-latency.RoundTrip-slowMargin)
+	if report := p.report.Load(); report != nil && p.pool.clock.Now().Sub(report.receivedAt) < latencyLifetime {
+		return max(backlog, report.QueueDelay)
+	}
+	return backlog
 }
 
 // isBacklogged reports whether the node answers, but through a queue. An ejection would move that whole
-// queue to the next node, so it loses reads only by divertsRead.
+// queue to the next node, so it loses reads only by diversion.
 func (p *Peer) isBacklogged() bool {
 	caller := p.link.Load().caller
-	return caller != nil && estimateBacklog(caller) >= max(admission.MaxOverloadDelay, caller.MeasureSilence()/2)
-}
-
-func (p *Peer) recordOverload() {
-	p.overloadedAt.Store(uint64(freshness.NewMoment(p.pool.clock.Now())))
-}
-
-// isOverloaded serves a client that sends too few reads to measure a backlog.
-func (p *Peer) isOverloaded() bool {
-	return freshness.Moment(p.overloadedAt.Load()).ComputeAge(p.pool.clock.Now()) < overloadDuration
+	if caller == nil {
+		return false
+	}
+	backlog := p.estimateBacklog(caller)
+	if p.estimateExcess(p.pool.clock.Now()) > 0 {
+		// Its latency omits the reads that it defers.
+		backlog = max(backlog, maxBacklogAllowance)
+	}
+	return backlog >= admission.MaxOverloadDelay && backlog >= caller.MeasureSilence()/2
 }
 
 func (p *Peer) estimateLatency() time.Duration {
@@ -114,42 +110,39 @@ func (p *Peer) estimateLatency() time.Duration {
 func (p *Peer) divertsRead(next *Peer, now clock.Time) bool {
 	score, balancedAt := p.slowScore.Load(), p.balancedAt.Load()
 	if now.Sub(clock.Time(balancedAt)).Abs() >= balanceInterval && p.balancedAt.CompareAndSwap(balancedAt, int64(now)) {
-		switch caller := p.link.Load().caller; {
-		case p.estimateLatency() <= slowFactor*next.estimateLatency()+slowMargin:
+		if p.estimateLatency() <= slowFactor*next.estimateLatency()+slowMargin || p.isWaitingForFloors(now) {
 			score = max(score-1, 0)
-		case caller != nil && caller.IsDeferring():
-			// Its reads must move before it refuses them.
-			score += 8
-		default:
-			score += 2
+		} else {
+			score = min(score+2, minSlowScore+diversionSteps-1)
 		}
-		score = min(score, minSlowScore+diversionSteps-1)
 		p.slowScore.Store(score)
 	}
-	return score > minSlowScore && rand.Int32N(diversionSteps) < score-minSlowScore && !next.IsEjected() && next.FindCaller() != nil && !next.isBacklogged()
+	return score > minSlowScore && rand.Int32N(diversionSteps) < score-minSlowScore &&
+		!next.IsEjected() && next.report.Load() == nil && next.FindCaller() != nil && !next.isBacklogged()
 }
 
 // selectFirstPeer returns the peer of a read's first attempt, or nil if there is no peer.
 func (o *ReadOptions) selectFirstPeer(now clock.Time) *Peer {
-	switch {
-	case len(o.Peers) == 0:
+	if len(o.Peers) == 0 {
 		return nil
-	case o.Peers[0].IsEjected():
-		return o.rankPeers(make([]*Peer, 0, 16), 0)[0]
-	case len(o.Peers)-o.RemotePeerCount > 1 && o.Peers[0].divertsRead(o.Peers[1], now):
+	}
+	first := o.Peers[0]
+	if first.IsEjected() {
+		first = o.rankPeers(make([]*Peer, 0, 16), 0)[0]
+		o.connectIfRemote(first)
+	} else if len(o.Peers)-o.RemotePeerCount > 1 && first.divertsRead(o.Peers[1], now) {
 		return o.Peers[1]
 	}
-	return o.Peers[0]
+	if first.report.Load() != nil {
+		return o.divertExcess(first, now)
+	}
+	return first
 }
 
 // rankPeers appends the peers to buffer, in the order of preference after attemptCount attempts.
 func (o *ReadOptions) rankPeers(buffer []*Peer, attemptCount int) []*Peer {
 	localCount := len(o.Peers) - o.RemotePeerCount
 	remotePeers := append(make([]*Peer, 0, 8), o.Peers[localCount:]...)
-	for _, peer := range remotePeers {
-		// The first failure opens the connections that may soon be needed.
-		peer.FindCaller()
-	}
 	// An unknown round trip is zero, and ranks last.
 	slices.SortStableFunc(remotePeers, func(a, b *Peer) int { return cmp.Compare(uint64(a.GetRoundTrip()-1), uint64(b.GetRoundTrip()-1)) })
 	if attemptCount < maxLocalAttempts {
@@ -159,6 +152,20 @@ func (o *ReadOptions) rankPeers(buffer []*Peer, attemptCount int) []*Peer {
 	}
 	slices.SortStableFunc(buffer, func(a, b *Peer) int { return a.computePenalty() - b.computePenalty() })
 	return buffer
+}
+
+func (o *ReadOptions) listRemotePeers() []*Peer { return o.Peers[len(o.Peers)-o.RemotePeerCount:] }
+
+func (o *ReadOptions) isRemote(peer *Peer) bool { return slices.Contains(o.listRemotePeers(), peer) }
+
+// connectIfRemote precedes an attempt on peer. If that is in another region, it connects to each of them, because
+// only their round trips tell which is the nearest.
+func (o *ReadOptions) connectIfRemote(peer *Peer) {
+	if o.isRemote(peer) {
+		for _, remote := range o.listRemotePeers() {
+			remote.FindCaller()
+		}
+	}
 }
 
 func (p *Peer) computePenalty() int {

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -35,6 +37,7 @@ type ReadOptions struct {
 	// IsFinal reports whether an answered item needs no other peer. Nil accepts every answer.
 	IsFinal func(item *lookup.Item) bool
 	// RequiresFresh makes only an answer within its own budget final, and ends the search for one at maxRefusalLatency.
+	// Such a read has its lookup.ShedRank, and can be refused unsent while its peer sheds that rank.
 	RequiresFresh bool
 }
 
@@ -54,6 +57,8 @@ type Read struct {
 	outcomes chan outcome
 	// replyMemory belongs to the request's callback until that has had the reply.
 	replyMemory []byte
+	// isAbandoned says that the read has ended before the reply, which only updates the state of its peer.
+	isAbandoned atomic.Bool
 	readState
 }
 
@@ -70,6 +75,10 @@ type readState struct {
 	hasOutcome bool
 	// isHedgeAdmitted says that the RetryBudget has admitted the next attempt.
 	isHedgeAdmitted bool
+	// throttle, unless it is nil, has admitted the read with shedRank. isUnsent says that the client has refused it.
+	throttle *throttle
+	shedRank lookup.ShedRank
+	isUnsent bool
 	// onOutcome, if set, follows the first outcome of request.
 	onOutcome func(isReply bool)
 }
@@ -92,6 +101,8 @@ const (
 	progressAnswered
 	// progressRefused says that the other items have a final refusal.
 	progressRefused
+	// progressShed says that the node has shed the read, and another may have capacity for it.
+	progressShed
 	// progressRetriable says that another peer might improve an item.
 	progressRetriable
 )
@@ -99,7 +110,11 @@ const (
 // StartBatchRead is StartRead for the items of batch at itemIndexes.
 func (p *Pool) StartBatchRead(ctx context.Context, batch *lookup.Batch, itemIndexes []int, options *ReadOptions, replyBuffer *[]byte) *Read {
 	timeout := min(options.Timeout, cmp.Or(batch.Timeout, options.Timeout))
-	return p.StartRead(ctx, options, timeout, replyBuffer, func(buffer []byte, timeout time.Duration) []byte {
+	rank := lookup.ShedRank(lookup.ShedRankCount - 1)
+	for _, i := range itemIndexes {
+		rank = min(rank, batch.Items[i].ShedRank)
+	}
+	return p.StartRead(ctx, options, timeout, rank, replyBuffer, func(buffer []byte, timeout time.Duration) []byte {
 		return appendRequest(buffer, batch, itemIndexes, timeout)
 	})
 }
@@ -120,16 +135,33 @@ func limitTimeout(ctx context.Context, timeout time.Duration) time.Duration {
 
 // StartRead sends the request that encode appends, with the lookup.Batch.Timeout that it is given. If
 // replyBuffer is not nil, values can alias it, and it keeps the memory for the next read.
-func (p *Pool) StartRead(ctx context.Context, options *ReadOptions, timeout time.Duration, replyBuffer *[]byte, encode func([]byte, time.Duration) []byte) *Read {
+func (p *Pool) StartRead(
+	ctx context.Context, options *ReadOptions, timeout time.Duration, rank lookup.ShedRank, replyBuffer *[]byte,
+	encode func([]byte, time.Duration) []byte,
+) *Read {
 	r := p.prepareRead(ctx, options, timeout, replyBuffer, encode)
-	if r.caller != nil && r.caller.IsCongested() {
-		decoder := codec.NewDecoder(r.request.Payload)
-		_, keyCount := lookup.ReadRequestHeader(&decoder)
-		r.receiveOutcome(lookup.AppendRefusal(nil, keyCount, lookup.CodeOverloaded, "the connection to the cache is congested", lookup.NodeState{}), nil)
-	} else if r.caller != nil {
+	if r.caller == nil {
+		return r
+	}
+	if options.RequiresFresh && r.peer.estimateExcess(r.sentAt) > 0 {
+		r.throttle, r.shedRank = &r.peer.throttle, rank
+	}
+	switch {
+	case r.throttle != nil && !r.throttle.admitRead(rank, r.sentAt):
+		r.refuseUnsent(admission.RefusalReason)
+	case r.caller.IsCongested():
+		r.refuseUnsent("the connection to the cache is congested")
+	default:
 		r.caller.QueueRead(&r.request)
 	}
 	return r
+}
+
+func (r *Read) refuseUnsent(reason string) {
+	decoder := codec.NewDecoder(r.request.Payload)
+	_, keyCount := lookup.ReadRequestHeader(&decoder)
+	r.isUnsent = true
+	r.receiveOutcome(lookup.AppendRefusal(nil, keyCount, lookup.CodeOverloaded, reason, lookup.NodeState{}), nil)
 }
 
 func (p *Pool) prepareRead(ctx context.Context, options *ReadOptions, timeout time.Duration, replyBuffer *[]byte, encode func([]byte, time.Duration) []byte) *Read {
@@ -137,7 +169,7 @@ func (p *Pool) prepareRead(ctx context.Context, options *ReadOptions, timeout ti
 	r, _ := p.idleReads.Get().(*Read)
 	if r == nil {
 		r = &Read{pool: p, outcomes: make(chan outcome, 2)}
-		r.request.Callback, r.request.PostponeAlarm = r.receiveOutcome, r.postponeAlarm
+		r.request.Callback, r.request.PostponeAlarm = r.receiveReply, r.postponeAlarm
 	}
 	r.ctx, r.options, r.replyBuffer, r.timeout, r.sentAt = ctx, options, replyBuffer, timeout, p.clock.Now()
 	if r.peer = options.selectFirstPeer(r.sentAt); r.peer == nil {
@@ -151,8 +183,17 @@ func (p *Pool) prepareRead(ctx context.Context, options *ReadOptions, timeout ti
 		r.replyMemory, *replyBuffer = (*replyBuffer)[:0], nil
 	}
 	r.request.Payload = encode(r.request.Payload[:0], limitTimeout(ctx, timeout))
-	r.request.AlarmDelay = max(1, min(options.HedgeDelay+estimateMaxLatency(r.caller), timeout))
+	r.request.AlarmDelay = max(1, min(options.HedgeDelay+r.peer.estimateMaxLatency(), timeout))
 	return r
+}
+
+func (r *Read) receiveReply(payload []byte, err error) {
+	if err == nil {
+		r.peer.observeReply(payload)
+	}
+	if !r.isAbandoned.Load() {
+		r.receiveOutcome(payload, err)
+	}
 }
 
 func (r *Read) receiveOutcome(payload []byte, err error) {
@@ -167,22 +208,24 @@ func (r *Read) receiveOutcome(payload []byte, err error) {
 // postponeAlarm lets an overdue read sleep while it may not be hedged. In a client that is short of CPU every
 // read is overdue, and waking them would make it later still.
 func (r *Read) postponeAlarm() time.Duration {
-	elapsed := r.pool.clock.Now().Sub(r.sentAt)
+	now := r.pool.clock.Now()
+	elapsed := now.Sub(r.sentAt)
 	r.peer.recordOverdueRead(elapsed)
-	if r.ctx.Err() != nil || elapsed >= r.timeout {
+	if r.isAbandoned.Load() || r.ctx.Err() != nil || elapsed >= r.timeout {
 		return 0
 	}
-	if r.isHedgeAdmitted = len(r.options.Peers) > 1 && r.admitAttempt(r.peer, minHedgeCount); r.isHedgeAdmitted || r.peer.IsSilent() {
+	r.isHedgeAdmitted = r.options.hasHedgeTarget(r.peer, elapsed, now) && r.admitAttempt(minHedgeCount)
+	if r.isHedgeAdmitted || r.peer.IsSilent() {
 		return 0
 	}
 	return min(elapsed, maxCancellationDelay, limitTimeout(r.ctx, r.timeout-elapsed))
 }
 
-// admitAttempt reports whether a hedge or a retry may follow an attempt on previous.
-func (r *Read) admitAttempt(previous *Peer, minCount int64) bool {
+// admitAttempt reports whether a hedge or a retry may start.
+func (r *Read) admitAttempt(minCount int64) bool {
 	wasAdmitted := r.isHedgeAdmitted
 	r.isHedgeAdmitted = false
-	return wasAdmitted || !previous.isOverloaded() && r.pool.RetryBudget.admitAttempt(minCount)
+	return wasAdmitted || r.pool.RetryBudget.admitAttempt(minCount)
 }
 
 // WaitForReply waits until the first peer replies, fails or is overdue. reply is empty unless it has replied.
@@ -207,10 +250,30 @@ func (r *Read) Accept() {
 	r.release()
 }
 
-// AcceptOverload is Accept for a reply that refuses every key with lookup.CodeOverloaded.
-func (r *Read) AcceptOverload() {
-	r.peer.recordOverload()
+// AcceptOverload is Accept for a reply that refuses every key with lookup.CodeOverloaded. It does nothing and
+// reports false if another peer may have capacity.
+func (r *Read) AcceptOverload() bool {
+	if r.handleOverload(r.peer) {
+		return false
+	}
 	r.release()
+	return true
+}
+
+// handleOverload follows such a refusal from peer, and reports whether to ask another. A node that reports no excess
+// has refused for the read's size or for its own upstream, as the others would.
+func (r *Read) handleOverload(peer *Peer) (isRetriable bool) {
+	now := r.pool.clock.Now()
+	if peer.estimateExcess(now) == 0 {
+		return false
+	}
+	if r.options.hasOtherPeer(peer, busyExcess-1, now) {
+		return true
+	}
+	if r.throttle == &peer.throttle && !r.isUnsent {
+		r.throttle.recordShedRead(r.shedRank)
+	}
+	return false
 }
 
 // FinishWithoutRetry is Finish if the first peer's reply is on time and final. Otherwise it reports false.
@@ -242,7 +305,7 @@ func (r *Read) Finish(batch *lookup.Batch, itemIndexes []int) {
 	if r.caller == nil || !h.attempts[0].isOpen {
 		r.release()
 	} else {
-		r.caller.AbandonRead(&r.request)
+		r.isAbandoned.Store(true)
 	}
 }
 
@@ -262,7 +325,7 @@ func (r *Read) mergeReply(peer *Peer, reply *outcome, batch *lookup.Batch, itemI
 	if reply.err != nil || reply.progress != progressUnknown {
 		return
 	}
-	now, result := r.pool.clock.Now(), progressAnswered
+	now, result, isOverloaded := r.pool.clock.Now(), progressAnswered, false
 	isFinal := func(item *lookup.Item) bool {
 		return item.State == lookup.StateAnswered && (batch.IsPinned || r.options.isFinalAnswer(item, now))
 	}
@@ -286,15 +349,16 @@ func (r *Read) mergeReply(peer *Peer, reply *outcome, batch *lookup.Batch, itemI
 				item.Answer = candidate
 			}
 		}
-		if candidate.Code == lookup.CodeOverloaded && result == progressAnswered {
-			peer.recordOverload()
-		}
+		isOverloaded = isOverloaded || candidate.Code == lookup.CodeOverloaded
 		if isFinalRefusal(&candidate) {
 			result = max(result, progressRefused)
 		} else {
 			result = progressRetriable
 		}
 	})
+	if isOverloaded && result == progressRefused && r.handleOverload(peer) {
+		result = progressShed
+	}
 	if reply.err == nil {
 		reply.progress = result
 	}

@@ -60,6 +60,8 @@ type Item struct {
 	Floor freshness.CommitIndex
 	// Group is equal for the items that must have one as-of. Whoever resolves the key's table sets it.
 	Group uint16
+	// ShedRank is that of the key's path. Only the Go client sets it, and it is not sent.
+	ShedRank ShedRank
 	// DefinitionID is set by the first to resolve the key's table; see BindDefinition.
 	DefinitionID DefinitionID
 	Answer

@@ -37,6 +37,14 @@ func NewLocalTarget(manifest localcluster.Manifest) Target {
 	return target
 }
 
+// SelectRegion returns t with only the clients of region.
+func (t Target) SelectRegion(region string) Target {
+	t.Regions = slices.DeleteFunc(slices.Clone(t.Regions), func(options freshpath.Options) bool {
+		return options.Region != region
+	})
+	return t
+}
+
 // FetchWatermarkAge is an Options.FetchWatermarkAge for the HTTP addresses of a Target.
 func FetchWatermarkAge(ctx context.Context, address string) (age time.Duration, isKnown bool) {
 	status, err := node.FetchStatus(ctx, address)

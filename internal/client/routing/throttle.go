@@ -1,0 +1,52 @@
+package routing
+
+import (
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/admission"
+)
+
+const (
+	// throttleFactor reads are refused in the client for each that a node has shed.
+	throttleFactor = 3
+	// The throttle ends when no read has come for idleFactor times their mean interval, or for maxThrottleGap.
+	idleFactor     = 8
+	maxThrottleGap = time.Second
+)
+
+// throttle refuses reads that an overloaded node would shed. With few reads in each packet, a refusal costs the node
+// most of what an answer does. The throttle counts reads and not time, so it suits a client of any rate.
+type throttle struct {
+	mutex sync.Mutex
+	// owedCounts holds the number of reads to refuse, for each lookup.ShedRank.
+	owedCounts   [lookup.ShedRankCount]int
+	lastReadAt   clock.Time
+	meanInterval time.Duration
+}
+
+// recordShedRead owes no more than the reads of admission.TargetDelay, so that the node's queue does not run empty.
+func (t *throttle) recordShedRead(rank lookup.ShedRank) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maxCount := max(throttleFactor, int(admission.TargetDelay/max(t.meanInterval, time.Microsecond)))
+	t.owedCounts[rank] = min(t.owedCounts[rank]+throttleFactor, maxCount)
+}
+
+// admitRead must see every read of the node while that reports an excess.
+func (t *throttle) admitRead(rank lookup.ShedRank, now clock.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	gap := min(max(0, now.Sub(t.lastReadAt)), maxThrottleGap)
+	if gap == maxThrottleGap || gap > max(idleFactor*t.meanInterval, admission.TargetDelay) {
+		clear(t.owedCounts[:])
+	}
+	t.lastReadAt, t.meanInterval = now, t.meanInterval+(gap-t.meanInterval)/16
+	if t.owedCounts[rank] == 0 {
+		return true
+	}
+	t.owedCounts[rank]--
+	return false
+}
