@@ -54,17 +54,20 @@ func (d *Definition) AppendRow(buffer, outputKey []byte, inputs []Input) (result
 	}
 	e := d.AcquireEvaluator()
 	defer d.ReleaseEvaluator(e)
-	convert := func(key []byte, input Input) Input {
-		value := d.ConvertBaseValue(input.Value)
+	convert := func(index int, key []byte) Input {
+		value := e.convertBaseValue(index, inputs[index].Value)
 		d.ComputedMembers.RecordRow(key, value)
-		return Input{Value: value, Version: input.Version}
+		return Input{Value: value, Version: inputs[index].Version}
 	}
 	e.fromKey, _ = d.OutputMapping.AppendFromKey(e.fromKey[:0], outputKey)
-	result, _ = e.Evaluate(buffer, e.fromKey, convert(e.fromKey, inputs[0]), func(joinIndex int, key []byte) Input {
+	if !e.MatchKey(e.fromKey) {
+		return buffer, false
+	}
+	result, _ = e.EvaluateMatch(buffer, e.fromKey, convert(0, e.fromKey), func(joinIndex int, key []byte) Input {
 		if inputs[1+joinIndex].Version == 0 {
 			return Input{}
 		}
-		return convert(key, inputs[1+joinIndex])
+		return convert(1+joinIndex, key)
 	})
 	_, terms := Contribution(result[len(buffer):]).Split()
 	_, value := terms.ReadNext()

@@ -35,12 +35,15 @@ func (c Contribution) GetExtent() Extent {
 
 // Split returns the output key and the terms, which alias c.
 func (c Contribution) Split() (outputKey []byte, terms Terms) {
-	if c.GetExtent() != ExtentNotFailed {
+	if len(c) == 0 {
+		return nil, Terms{}
+	}
+	if c[0] == failedContributionMarker {
 		c = c[2:]
 	}
-	terms.decoder = codec.NewDecoder(c)
-	outputKey, terms.Boundaries = terms.decoder.ReadBytes(), terms.decoder.ReadBytes()
-	return outputKey, terms
+	outputKey, c = codec.CutBytes(c)
+	boundaries, remaining := codec.CutBytes(c)
+	return outputKey, Terms{Boundaries: boundaries, remaining: remaining}
 }
 
 func appendFailedContribution(buffer []byte, extent Extent, outputKey, failure []byte) []byte {
@@ -53,13 +56,20 @@ type Terms struct {
 	// Boundaries differs between two rows whose output keys are equal, but come from different values, as a:b and c
 	// do from a and b:c. It is empty unless a value contains the separator after it.
 	Boundaries []byte
-	decoder    codec.Decoder
+	remaining  []byte
 }
 
 // ReadNext returns the next term. Lower ranks come first in the output, and value is JSON text. For a
 // sum, rank is the Decimal encoding and value is empty. Both are empty for a count or a null argument. For a
 // projection to another key, rank is a hash of value.
-func (t *Terms) ReadNext() (rank, value []byte) { return t.decoder.ReadBytes(), t.decoder.ReadBytes() }
+func (t *Terms) ReadNext() (rank, value []byte) {
+	if len(t.remaining) == 0 {
+		return nil, nil
+	}
+	rank, remaining := codec.CutBytes(t.remaining)
+	value, t.remaining = codec.CutBytes(remaining)
+	return rank, value
+}
 
 func appendTerm(buffer, rank, value []byte) []byte {
 	return codec.AppendBytes(codec.AppendBytes(buffer, rank), value)

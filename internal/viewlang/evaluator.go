@@ -35,6 +35,8 @@ type Evaluator struct {
 	// fields holds, by variable.fieldIndex, the field in the last two rows. An entry counts only in its generation.
 	fields     [][2]extractedField
 	generation uint64
+	// scans holds the last of each of rows that had a field read.
+	scans []scannedRow
 
 	machine machine
 	number  Decimal
@@ -49,14 +51,53 @@ type extractedField struct {
 	value      jsonValue
 }
 
-func newEvaluator(definition *Definition) *Evaluator {
-	e := &Evaluator{definition: definition, rows: make([]Input, 1+len(definition.Joins)), fields: make([][2]extractedField, len(definition.references))}
-	e.machine.evaluator = e
+type scannedRow struct {
+	row        *byte
+	generation uint64
+	// members holds the values of Definition.memberNames, if isScanned.
+	members   []jsonValue
+	isScanned bool
+}
+
+func newEvaluator(d *Definition) *Evaluator {
+	e := &Evaluator{definition: d, rows: make([]Input, 1+len(d.Joins))}
+	e.fields, e.machine.evaluator = make([][2]extractedField, len(d.references)), e
+	for _, names := range d.memberNames[:len(e.rows)] {
+		e.scans = append(e.scans, scannedRow{members: make([]jsonValue, len(names))})
+	}
 	return e
 }
 
+// scanRow returns the members of row, which is e.rows[index], or nil if scanMembers declines it.
+func (e *Evaluator) scanRow(index int, row []byte) []jsonValue {
+	scan := &e.scans[index]
+	if scan.row != unsafe.SliceData(row) || scan.generation != e.generation {
+		scan.row, scan.generation = unsafe.SliceData(row), e.generation
+		scan.isScanned = scanMembers(row, e.definition.memberNames[index], scan.members)
+	}
+	if !scan.isScanned {
+		return nil
+	}
+	return scan.members
+}
+
+// convertBaseValue is Definition.ConvertBaseValue for the row at index, whose members it finds in the same pass.
+func (e *Evaluator) convertBaseValue(index int, value []byte) []byte {
+	if len(value) > 0 && e.scanRow(index, value) != nil {
+		return value
+	}
+	return e.definition.ConvertBaseValue(value)
+}
+
+// ConvertFromRow is Definition.ConvertBaseValue for the row of the last key that MatchKey accepted. value must not
+// change until EvaluateMatch has returned.
+func (e *Evaluator) ConvertFromRow(value []byte) []byte { return e.convertBaseValue(0, value) }
+
 // MatchKey reports whether key matches the `from` template.
 func (e *Evaluator) MatchKey(key []byte) (isMatch bool) {
+	if !e.AreRowsImmutable {
+		e.generation++
+	}
 	if e.definition.refusal != nil {
 		return string(keyspace.GetTable(key)) == e.definition.FromTable
 	}
@@ -95,14 +136,19 @@ func (e *Evaluator) Evaluate(buffer, key []byte, row Input, findJoinedRow func(j
 	if !e.MatchKey(key) {
 		return buffer, nil
 	}
+	return e.EvaluateMatch(buffer, key, row, findJoinedRow)
+}
+
+// EvaluateMatch is Evaluate for the key that the last call of MatchKey has accepted. It can follow that only once.
+func (e *Evaluator) EvaluateMatch(
+	buffer, key []byte, row Input, findJoinedRow func(joinIndex int, key []byte) Input,
+) ([]byte, *RowError) {
 	if d := e.definition; d.refusal != nil {
 		buffer = appendFailedContribution(buffer, ExtentPrefix, []byte(d.Name+":"), d.EncodeFailure(key, d.refusal))
 		return buffer, newRowError(ReasonExpression, d.refusal)
 	}
 	defer clear(e.rows)
-	if !e.AreRowsImmutable {
-		e.generation++
-	}
+	e.machine.stepCount = 0
 	rowError := e.bindRows(key, row, findJoinedRow)
 	isSelected, err := e.evaluateFilter()
 	if err == nil && !isSelected {
@@ -329,20 +375,28 @@ func (e *Evaluator) resolveReference(target *variable) (jsonValue, error) {
 }
 
 func (e *Evaluator) readField(target *variable, row []byte) (jsonValue, error) {
-	recent := &e.fields[target.fieldIndex]
-	for i := range recent {
+	// A scanned member costs no more than a lookup in recent.
+	recent, isRetained := &e.fields[target.fieldIndex], e.AreRowsImmutable || !target.isPlainMember()
+	for i := 0; i < len(recent) && isRetained; i++ {
 		if recent[i].row == unsafe.SliceData(row) && recent[i].generation == e.generation {
 			return recent[i].value, nil
 		}
 	}
-	value, err := target.extractValue(aliasString(row))
+	var members []jsonValue
+	if target.field != "" {
+		members = e.scanRow(target.index, row)
+	}
+	value, err := target.extractValue(aliasString(row), members)
 	if err != nil {
 		return value, err
 	}
 	if value.text == "" && target.field != "" {
 		return value, e.definition.checkColumn(&target.reference, row)
 	}
-	recent[0], recent[1] = extractedField{row: unsafe.SliceData(row), generation: e.generation, value: value}, recent[0]
+	if isRetained {
+		recent[1] = recent[0]
+		recent[0] = extractedField{row: unsafe.SliceData(row), generation: e.generation, value: value}
+	}
 	return value, nil
 }
 

@@ -30,6 +30,9 @@ const (
 
 // IsValidJSON reports whether value is one JSON document.
 func IsValidJSON(value []byte) bool {
+	if scanMembers(value, nil, nil) {
+		return true
+	}
 	if len(value) <= maxFastValidationBytes {
 		return gjson.ValidBytes(value)
 	}
@@ -49,8 +52,9 @@ func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(dat
 
 // appendJSONString appends text as a JSON string. Unlike encoding/json, it keeps bytes that are not UTF-8.
 func appendJSONString(buffer []byte, text string) []byte {
-	buffer = append(buffer, '"')
-	for i := range len(text) {
+	plainLength := findSpecialByte(unsafe.Slice(unsafe.StringData(text), len(text)), 0)
+	buffer = append(append(buffer, '"'), text[:plainLength]...)
+	for i := plainLength; i < len(text); i++ {
 		if character := text[i]; character >= ' ' && character != '"' && character != '\\' {
 			buffer = append(buffer, character)
 		} else if index := strings.IndexByte("\"\\\b\f\n\r\t", character); index >= 0 {

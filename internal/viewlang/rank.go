@@ -33,7 +33,9 @@ func (r *ranker) appendRank(buffer []byte, value jsonValue, order rankOrder) (_ 
 	}
 	switch {
 	case value.kind == gjson.Number:
-		if err = value.decodeFraction(&r.numerator, &r.denominator); err == nil {
+		if millionths, isSmall := value.parseMillionths(); isSmall {
+			buffer = appendSmallContinuedFraction(buffer, millionths)
+		} else if err = value.decodeFraction(&r.numerator, &r.denominator); err == nil {
 			buffer = r.appendContinuedFraction(buffer)
 		}
 	case value.kind == gjson.String:
@@ -82,6 +84,24 @@ func (r *ranker) appendContinuedFraction(buffer []byte) []byte {
 		}
 	}
 	return buffer
+}
+
+// appendSmallContinuedFraction is appendContinuedFraction for an int64 of millionths.
+func appendSmallContinuedFraction(buffer []byte, millionths int64) []byte {
+	quotient, remainder, divisor := millionths/million, millionths%million, int64(million)
+	if remainder < 0 {
+		quotient, remainder = quotient-1, remainder+million
+	}
+	for mask := byte(0); ; mask = ^mask {
+		start := len(buffer)
+		if buffer = appendSmallInteger(buffer, quotient); mask != 0 {
+			invertBytes(buffer[start:])
+		}
+		if remainder == 0 {
+			return append(buffer, infinityTag^^mask)
+		}
+		quotient, remainder, divisor = divisor/remainder, divisor%remainder, remainder
+	}
 }
 
 // decodeFraction sets numerator and a positive denominator to a number. It does not allocate for an integer.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/expr-lang/expr/ast"
+	"github.com/tidwall/gjson"
 )
 
 type referenceKind uint8
@@ -42,6 +43,8 @@ type variable struct {
 	checks []memberCheck
 	// fieldIndex is that of reference in Definition.references.
 	fieldIndex int
+	// memberIndex is that of field in Definition.memberNames, if field is set.
+	memberIndex int
 }
 
 // findVariable returns nil unless node is a reference.
@@ -105,7 +108,12 @@ func (c *compiler) compileVariable(target *variable) *program {
 	index := slices.IndexFunc(e.variables, func(v *variable) bool { return v.equals(target.reference) })
 	if index < 0 {
 		index, e.variables = len(e.variables), append(e.variables, target)
-		target.fieldIndex = c.definition.addReference(target.reference)
+		if target.fieldIndex = c.definition.addReference(target.reference); target.field != "" {
+			names := &c.definition.memberNames[target.index]
+			if target.memberIndex = slices.Index(*names, target.field); target.memberIndex < 0 {
+				target.memberIndex, *names = len(*names), append(*names, target.field)
+			}
+		}
 	}
 	return &program{
 		valueType: target.valueType, types: referenceTypes[target.kind], variable: e.variables[index],
@@ -125,19 +133,33 @@ func (d *Definition) addReference(target reference) int {
 	return len(d.references) - 1
 }
 
-// extractValue returns the variable's field of a row, which is valid JSON, and checks its declarations.
-func (v *variable) extractValue(row string) (jsonValue, error) {
-	value := parseValue(row)
-	err := v.checks[0].checkValue(value)
+func (v *variable) isPlainMember() bool {
+	return len(v.path) == 1 && v.field != "" && !v.checks[1].declared.hasCheckedContent
+}
+
+// extractValue returns the variable's field of a row, which is valid JSON, and checks its declarations. members is nil,
+// or the result of scanMembers for a variable with a field.
+func (v *variable) extractValue(row string, members []jsonValue) (value jsonValue, err error) {
+	if value = (jsonValue{text: row, kind: gjson.JSON}); members == nil {
+		value = parseValue(row)
+	}
+	if v.checks[0].rejected != 0 {
+		err = v.checks[0].checkValue(value)
+	}
 	// The members of an optional object are null if it is, but a row that is null lacks its required ones.
 	for i := 0; i < len(v.path) && err == nil; i++ {
 		isPresent := i == 0 || !value.isNull()
-		if value, err = value.extractMember(v.path[i]); err == nil && isPresent && v.checks[1+i].rejected != 0 {
+		if i == 0 && members != nil {
+			value = members[v.memberIndex]
+		} else {
+			value, err = value.extractMember(v.path[i])
+		}
+		if err == nil && isPresent && v.checks[1+i].rejected != 0 {
 			err = v.checks[1+i].checkValue(value)
 		}
 	}
-	if err == nil {
-		err = v.checks[len(v.path)].checkContent(value)
+	if check := &v.checks[len(v.path)]; err == nil && check.declared.hasCheckedContent {
+		err = check.checkContent(value)
 	}
 	return value, err
 }

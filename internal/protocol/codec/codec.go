@@ -5,6 +5,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"time"
 )
 
@@ -20,6 +21,9 @@ type Integer interface {
 func AppendUint[T Integer](buffer []byte, value T) []byte {
 	return binary.AppendUvarint(buffer, uint64(value))
 }
+
+// CountUintBytes returns the length of what AppendUint appends.
+func CountUintBytes[T Integer](value T) int { return (bits.Len64(uint64(value)|1) + 6) / 7 }
 
 // AppendBytes appends a length-prefixed byte string.
 func AppendBytes[T ~[]byte | ~string](buffer []byte, value T) []byte {

@@ -102,7 +102,7 @@ func TestRecoverReplaysLogsAndRemovesObsoleteFiles(t *testing.T) {
 	require.GreaterOrEqual(t, position, freshness.CommitIndex(20), "a committed checkpoint survives a power loss")
 
 	_, err = NewDirectory(fileSystem, testPath, "other").Recover(t.Context(), mapLoader{})
-	require.ErrorContains(t, err, `format 1, other"`)
+	require.ErrorContains(t, err, `format 2, other"`)
 }
 
 func TestRecoverAfterDamage(t *testing.T) {

@@ -12,7 +12,9 @@ import (
 // record is a segment. In a checkpoint they are its index, any number of recordRows, and a recordEnd
 // with the total size of the rows.
 const (
-	formatVersion = 1
+	// The rows of formatVersion can hold sums in millionths. Those of minFormatVersion are valid in it too.
+	formatVersion    = 2
+	minFormatVersion = 1
 
 	recordRows = 1
 	recordEnd  = 2
@@ -21,8 +23,8 @@ const (
 	syncIntervalBytes = 4 << 20
 )
 
-func (d *Directory) formatHeader() []byte {
-	return fmt.Appendf(nil, "freshpath view state, format %d, %s", formatVersion, d.identity)
+func (d *Directory) formatHeader(version int) []byte {
+	return fmt.Appendf(nil, "freshpath view state, format %d, %s", version, d.identity)
 }
 
 type recordWriter struct {
@@ -41,7 +43,7 @@ func (d *Directory) createFile(number uint64, suffix string) (*recordWriter, err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncIntervalBytes, NoSyncOnClose: true})
 	w := &recordWriter{file: file, records: record.NewWriter(file)}
-	if err := w.writeRecord(d.formatHeader()); err != nil {
+	if err := w.writeRecord(d.formatHeader(formatVersion)); err != nil {
 		_ = file.Close()
 		return nil, err
 	}
@@ -73,8 +75,9 @@ func (d *Directory) openFile(number uint64, suffix string) (*recordReader, error
 	}
 	r := &recordReader{file: file, records: record.NewReader(file, 0)}
 	header, err := r.readRecord()
-	if err == nil && !bytes.Equal(header, d.formatHeader()) {
-		err = fmt.Errorf("header is %.200q, expected %q", header, d.formatHeader())
+	if err == nil && !bytes.Equal(header, d.formatHeader(formatVersion)) &&
+		!bytes.Equal(header, d.formatHeader(minFormatVersion)) {
+		err = fmt.Errorf("header is %.200q, expected %q", header, d.formatHeader(formatVersion))
 	}
 	if err != nil {
 		r.closeFile()

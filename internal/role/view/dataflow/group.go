@@ -11,8 +11,8 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
-	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
@@ -29,6 +29,7 @@ var errAmbiguousKey = errors.New("different values of the placeholders give this
 type delta struct {
 	outputKey, fromKey      []byte
 	terms                   viewlang.Terms
+	outputHash              rowtable.Hash
 	isRetraction, isFailure bool
 }
 
@@ -43,27 +44,54 @@ type group struct {
 	// summary holds an aggregate's sums. For a top-k it is the last entry in output if that has
 	// reached its limit: a change after this boundary leaves output as it is.
 	summary []byte
+	// inlineEntries is the group's entrySet, unless hasSharedEntries.
+	inlineEntries    []byte
+	hasSharedEntries bool
 }
 
-func decodeGroup(encoded []byte) group {
-	if len(encoded) == 0 {
-		return group{}
+func decodeOutput(encoded []byte) (output []byte) {
+	if len(encoded) > 0 {
+		output, _ = codec.CutBytes(encoded)
 	}
-	output, rest := codec.CutBytes(encoded)
-	memberCount, rest := codec.CutUint(rest)
-	boundedCount, rest := codec.CutUint(rest)
-	id, summary := codec.CutUint(rest)
-	return group{output: output, memberCount: int(memberCount), boundedCount: int(boundedCount), id: id, summary: summary}
+	return output
+}
+
+func (g *group) decode(encoded []byte) {
+	if len(encoded) == 0 {
+		return
+	}
+	g.output, encoded = codec.CutBytes(encoded)
+	memberCount, encoded := codec.CutUint(encoded)
+	boundedCount, encoded := codec.CutUint(encoded)
+	g.memberCount, g.boundedCount, g.hasSharedEntries = int(memberCount), int(boundedCount), encoded[0] != 0
+	g.id, encoded = codec.CutUint(encoded[1:])
+	g.summary, g.inlineEntries = codec.CutBytes(encoded)
+}
+
+func (g *group) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendBytes(buffer, g.output), g.memberCount), g.boundedCount)
+	buffer = codec.AppendUint(codec.AppendBool(buffer, g.hasSharedEntries), g.id)
+	return append(codec.AppendBytes(buffer, g.summary), g.inlineEntries...)
+}
+
+// transactionEnd follows the deltas of the transaction at index.
+type transactionEnd struct {
+	index      freshness.CommitIndex
+	deltaCount int
 }
 
 // groupSet combines the contributions that share an output key.
 type groupSet struct {
-	stage *stage
-	// entries orders the terms of each top-k, projection, min and max. A key is the group's id, the
-	// term's number, its rank and its `from` key. A value is JSON text.
-	entries sortedmap.Map
-	deltas  []delta
-	lastID  uint64
+	stage   *stage
+	entries entrySet
+	// deltas are those of transactionEnds, and then of the stage's current transaction. The first prefetchedCount have
+	// their outputHash.
+	deltas          []delta
+	transactionEnds []transactionEnd
+	prefetchedCount int
+	// index is that of the deltas that are being applied.
+	index  freshness.CommitIndex
+	lastID uint64
 	// initialOutputs holds, for each group that a transaction of several chunks has changed, its output before that.
 	initialOutputs     map[string][]byte
 	initialOutputBytes int
@@ -77,27 +105,65 @@ func newGroupSet(s *stage) *groupSet {
 	return &groupSet{stage: s, sums: make([]viewlang.Decimal, len(s.view.Aggregates))}
 }
 
-func appendDelta(deltas []delta, fromKey []byte, contribution viewlang.Contribution, isRetraction bool) []delta {
+func (g *groupSet) addDelta(fromKey []byte, contribution viewlang.Contribution, isRetraction bool) {
 	if len(contribution) == 0 {
-		return deltas
+		return
 	}
-	outputKey, terms := contribution.Split()
-	return append(deltas, delta{
-		outputKey: outputKey, fromKey: fromKey, terms: terms,
-		isRetraction: isRetraction, isFailure: contribution.GetExtent() != viewlang.ExtentNotFailed,
-	})
+	g.deltas = slices.Grow(g.deltas, 1)[:len(g.deltas)+1]
+	d := &g.deltas[len(g.deltas)-1]
+	d.outputKey, d.terms = contribution.Split()
+	d.fromKey, d.isRetraction, d.isFailure = fromKey, isRetraction, contribution.GetExtent() != viewlang.ExtentNotFailed
 }
 
-// applyDeltas updates each group once. Retractions come first, since an addition can reuse their entry.
-func (g *groupSet) applyDeltas(endsTransaction bool) {
+// endTransaction leaves the stage's current transaction to applyEndedTransactions.
+func (g *groupSet) endTransaction() {
+	g.transactionEnds = append(g.transactionEnds, transactionEnd{index: g.stage.index, deltaCount: len(g.deltas)})
+}
+
+// applyEndedTransactions overlaps the cache misses of several transactions, and then applies them in turn.
+func (g *groupSet) applyEndedTransactions() {
+	g.prefetchGroups()
+	start := 0
+	for _, end := range g.transactionEnds {
+		if g.stage.pipeline.err == nil && (start < end.deltaCount || g.initialOutputs != nil) {
+			g.applyDeltas(g.deltas[start:end.deltaCount], end.index)
+			g.emitChangedOutputs()
+		}
+		start = end.deltaCount
+	}
+	g.transactionEnds = g.transactionEnds[:0]
+	g.removeDeltas(start)
+}
+
+// applyChunk applies the deltas of the current transaction so far. It requires that no other has ended.
+func (g *groupSet) applyChunk() {
 	// Nothing reads the changes that a load makes to the last stage.
-	if !endsTransaction && g.initialOutputs == nil && (g.stage.consumer != nil || !g.stage.pipeline.isLoading) {
+	if g.initialOutputs == nil && (g.stage.consumer != nil || !g.stage.pipeline.isLoading) {
 		g.initialOutputs = map[string][]byte{}
 	}
-	slices.SortFunc(g.deltas, func(a, b delta) int {
-		return cmp.Or(bytes.Compare(a.outputKey, b.outputKey), a.getSign()-b.getSign())
-	})
-	for remaining := g.deltas; len(remaining) > 0; {
+	g.prefetchGroups()
+	g.applyDeltas(g.deltas, g.stage.index)
+	g.removeDeltas(len(g.deltas))
+}
+
+func (g *groupSet) removeDeltas(count int) {
+	if g.deltas = slices.Delete(g.deltas, 0, count); len(g.deltas) == 0 {
+		g.deltas = resetSlice(g.deltas)
+	}
+	g.prefetchedCount = len(g.deltas)
+}
+
+// compareDeltas puts the retractions of a group first, since an addition can reuse their entry.
+func compareDeltas(a, b *delta) int {
+	return cmp.Or(bytes.Compare(a.outputKey, b.outputKey), a.getSign()-b.getSign())
+}
+
+// applyDeltas updates each group once.
+func (g *groupSet) applyDeltas(deltas []delta, index freshness.CommitIndex) {
+	if g.index = index; len(deltas) > 2 || len(deltas) == 2 && compareDeltas(&deltas[0], &deltas[1]) > 0 {
+		slices.SortFunc(deltas, func(a, b delta) int { return compareDeltas(&a, &b) })
+	}
+	for remaining := deltas; len(remaining) > 0; {
 		length := 1
 		for length < len(remaining) && !startsGroup(remaining, length) {
 			length++
@@ -105,13 +171,15 @@ func (g *groupSet) applyDeltas(endsTransaction bool) {
 		g.updateGroup(remaining[:length])
 		remaining = remaining[length:]
 	}
-	clear(g.deltas)
-	g.deltas = resetSlice(g.deltas)
-	if !endsTransaction || g.initialOutputs == nil {
+}
+
+// emitChangedOutputs ends a transaction of several chunks.
+func (g *groupSet) emitChangedOutputs() {
+	if g.initialOutputs == nil {
 		return
 	}
 	for _, key := range slices.Sorted(maps.Keys(g.initialOutputs)) {
-		if output := decodeGroup(g.stage.outputs.Get([]byte(key)).Value).output; !bytes.Equal(output, g.initialOutputs[key]) {
+		if output := decodeOutput(g.stage.outputs.Get([]byte(key)).Value); !bytes.Equal(output, g.initialOutputs[key]) {
 			g.emitOutput([]byte(key), output)
 		}
 	}
@@ -120,9 +188,9 @@ func (g *groupSet) applyDeltas(endsTransaction bool) {
 
 func (g *groupSet) emitOutput(outputKey, output []byte) {
 	if len(output) == 0 {
-		g.stage.emit(change.Change{Index: g.stage.index, Kind: change.KindDelete, Key: outputKey})
+		g.stage.emit(change.Change{Index: g.index, Kind: change.KindDelete, Key: outputKey})
 	} else {
-		g.stage.emit(change.Change{Index: g.stage.index, Kind: change.KindSet, Key: outputKey, Value: output})
+		g.stage.emit(change.Change{Index: g.index, Kind: change.KindSet, Key: outputKey, Value: output})
 	}
 }
 
@@ -134,40 +202,49 @@ func (d *delta) getSign() int {
 }
 
 func (g *groupSet) updateGroup(deltas []delta) {
-	s, outputKey := g.stage, deltas[0].outputKey
-	row := s.outputs.Get(outputKey)
-	previous := decodeGroup(row.Value)
-	current := previous
-	if row.Version == 0 {
+	outputKey := deltas[0].outputKey
+	var row rowtable.Cursor
+	var current group
+	g.stage.outputs.Seek(&row, outputKey, deltas[0].outputHash)
+	if current.decode(row.Value); row.Version == 0 {
 		g.lastID++
 		current.id = g.lastID
 	}
+	previousOutput := current.output
 	for i := range deltas {
 		current.memberCount += deltas[i].getSign()
 	}
+	g.entries.selectGroup(&current)
 	g.updateOutput(&current, deltas)
-	if current.memberCount == 0 {
+	if current.inlineEntries, current.hasSharedEntries = g.entries.inline, g.entries.isShared; current.memberCount == 0 {
 		current.output = nil
 	}
-	hasChanged := !bytes.Equal(previous.output, current.output)
-	if hasChanged || row.Version == 0 {
-		row.Version = s.index
+	hasChanged, version := !bytes.Equal(previousOutput, current.output), row.Version
+	if hasChanged || version == 0 {
+		version = g.index
 	}
 	if hasChanged && g.initialOutputs != nil && g.initialOutputs[string(outputKey)] == nil {
-		g.initialOutputs[string(outputKey)] = append([]byte{}, previous.output...)
-		g.initialOutputBytes += len(outputKey) + len(previous.output)
+		g.initialOutputs[string(outputKey)] = append([]byte{}, previousOutput...)
+		g.initialOutputBytes += len(outputKey) + len(previousOutput)
 	}
 	if current.memberCount == 0 {
-		s.outputs.Delete(outputKey)
-	} else if hasChanged || current.memberCount != previous.memberCount || current.boundedCount != previous.boundedCount ||
-		!bytes.Equal(current.summary, previous.summary) {
-		g.encoded = codec.AppendUint(codec.AppendBytes(resetSlice(g.encoded), current.output), current.memberCount)
-		g.encoded = append(codec.AppendUint(codec.AppendUint(g.encoded, current.boundedCount), current.id), current.summary...)
-		current = decodeGroup(s.outputs.Put(rowtable.Row{Key: outputKey, Value: g.encoded, Version: row.Version}))
+		row.Delete()
+	} else if hasChanged || !current.hasSameState(row.Value) {
+		g.encoded = current.appendTo(resetSlice(g.encoded))
+		current.output = decodeOutput(row.Put(g.encoded, version))
 	}
 	if hasChanged && g.initialOutputs == nil {
 		g.emitOutput(outputKey, current.output)
 	}
+}
+
+// hasSameState reports whether g equals the encoded group in all but its output, which can be large.
+func (g *group) hasSameState(encoded []byte) bool {
+	var previous group
+	previous.decode(encoded)
+	return g.memberCount == previous.memberCount && g.boundedCount == previous.boundedCount &&
+		g.hasSharedEntries == previous.hasSharedEntries && bytes.Equal(g.summary, previous.summary) &&
+		bytes.Equal(g.inlineEntries, previous.inlineEntries)
 }
 
 // updateOutput keeps the sums and entries of a failed group up to date, so that its repair needs no scan.
@@ -231,7 +308,7 @@ func (g *groupSet) updateBoundaries(current *group, deltas []delta) (common []by
 		return nil, current.boundedCount > 0
 	}
 	g.entryKey = appendEntryPrefix(g.entryKey[:0], current.id, boundaryTermNumber)
-	for firstKey := range g.entries.ListPrefix(g.entryKey) {
+	if firstKey, _ := g.entries.findEntry(g.entryKey, g.entryKey); firstKey != nil {
 		boundaries, fromKey := codec.CutBytes(firstKey[len(g.entryKey):])
 		return slices.Clone(boundaries), g.findNextRank(firstKey[:len(firstKey)-len(fromKey)]) != nil
 	}
@@ -241,29 +318,23 @@ func (g *groupSet) updateBoundaries(current *group, deltas []delta) (common []by
 // findNextRank returns the key of the first entry with the prefix g.entryKey after those that start with rankedPrefix, or nil.
 func (g *groupSet) findNextRank(rankedPrefix []byte) []byte {
 	// A `from` key follows the rank, and starts with a table name, which is ASCII.
-	for key := range g.entries.ListFrom(slices.Concat(rankedPrefix, []byte{0xFF})) {
-		if bytes.HasPrefix(key, g.entryKey) {
-			return key
-		}
-		break
-	}
-	return nil
+	key, _ := g.entries.findEntry(slices.Concat(rankedPrefix, []byte{0xFF}), g.entryKey)
+	return key
 }
 
 // findFailure returns a copy of the failure of the group's lowest failed input key, or nil.
 func (g *groupSet) findFailure(groupID uint64) []byte {
 	g.entryKey = appendEntryPrefix(g.entryKey[:0], groupID, failureTermNumber)
-	for _, failure := range g.entries.ListPrefix(g.entryKey) {
-		return slices.Clone(failure)
-	}
-	return nil
+	_, failure := g.entries.findEntry(g.entryKey, g.entryKey)
+	return slices.Clone(failure)
 }
 
 func (g *groupSet) updateAggregates(current *group, deltas []delta) {
 	aggregates := g.stage.view.Aggregates
 	sums := codec.NewDecoder(current.summary)
 	g.output, g.summary = resetSlice(g.output), g.summary[:0]
-	for number, aggregate := range aggregates {
+	for number := range aggregates {
+		aggregate := &aggregates[number]
 		g.output = append(g.output, aggregate.Prefix...)
 		sum := &g.sums[number]
 		if aggregate.Function == viewlang.FunctionSum {
@@ -341,9 +412,9 @@ func (g *groupSet) updateProjection(current *group, outputKey []byte, deltas []d
 func (g *groupSet) updateEntry(groupID uint64, d *delta, termNumber int, rank, value []byte) {
 	key := g.buildEntryKey(groupID, d, termNumber, rank)
 	if d.isRetraction {
-		g.entries.Delete(key)
+		g.entries.deleteEntry(key)
 	} else {
-		g.entries.Put(key, value)
+		g.entries.putEntry(key, value)
 	}
 }
 
@@ -360,8 +431,11 @@ func appendEntryPrefix(buffer []byte, groupID uint64, termNumber int) []byte {
 // the key of the last one if it stopped at limit or past MaxRowBytes, and nil if the entries ran out.
 func (g *groupSet) appendEntries(groupID uint64, termNumber, limit int) (lastKey []byte) {
 	g.entryKey = appendEntryPrefix(g.entryKey[:0], groupID, termNumber)
-	count := 0
-	for key, value := range g.entries.ListPrefix(g.entryKey) {
+	for entries, count := g.entries.seekEntry(g.entryKey), 0; ; {
+		key, value := entries.ReadNext(g.entryKey)
+		if key == nil {
+			return nil
+		}
 		if count++; count > 1 {
 			g.output = append(g.output, ',')
 		}
@@ -369,5 +443,4 @@ func (g *groupSet) appendEntries(groupID uint64, termNumber, limit int) (lastKey
 			return key
 		}
 	}
-	return nil
 }

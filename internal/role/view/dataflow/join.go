@@ -35,7 +35,7 @@ func (s *stage) applyJoinedChanges() {
 	s.pipeline.appliedChangeCount += len(s.affectedKeys)
 	s.applyAffectedRows()
 	for i := 0; i < len(s.pending) && s.pipeline.err == nil; i++ {
-		s.writeRow(&s.pending[i])
+		s.writeInput(&s.pending[i])
 	}
 }
 

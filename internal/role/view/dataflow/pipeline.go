@@ -304,7 +304,7 @@ func (p *Pipeline) GetMemoryBytes() (byteCount int) {
 		scratchBytes += s.pendingBytes
 		byteCount += s.rows.GetMemoryBytes()
 		if s.groups != nil {
-			byteCount += s.outputs.GetMemoryBytes() + s.groups.entries.GetMemoryBytes()
+			byteCount += s.outputs.GetMemoryBytes() + s.groups.entries.shared.GetMemoryBytes()
 			scratchBytes += s.groups.initialOutputBytes
 		}
 		if s.dependents != nil {

@@ -2,6 +2,7 @@ package dataflow
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
@@ -14,7 +15,6 @@ const prefetchLength = 32
 type prefetcher struct {
 	rowtable.Prefetcher
 	fromKey, joinedKey []byte
-	deltas             []delta
 }
 
 // addFromRow schedules the row at fromKey and the joined rows whose keys follow from it.
@@ -44,57 +44,52 @@ func (p *prefetcher) addInput(s *stage, key []byte) {
 	}
 }
 
-// loadContributions loads the rows that pending changes of a stage without joins replace, then the groups
-// that those leave or enter, and then their ordered entries.
-func (p *prefetcher) loadContributions(s *stage, pending []change.Change) {
-	for i := range pending {
-		p.AddKey(s.rows, pending[i].Key)
-	}
-	p.Flush()
-	if s.groups == nil {
-		return
-	}
-	for i := range pending {
-		if stored := s.rows.Get(pending[i].Key).Value; !bytes.Equal(stored, pending[i].Value) {
-			p.deltas = appendDelta(appendDelta(p.deltas, pending[i].Key, stored, true), pending[i].Key, pending[i].Value, false)
-		}
-	}
-	for i := range p.deltas {
-		if startsGroup(p.deltas, i) {
-			p.AddKey(s.outputs, p.deltas[i].outputKey)
-		}
-	}
-	p.Flush()
-	s.groups.prefetchEntries(p.deltas)
-	clear(p.deltas)
-	p.deltas = p.deltas[:0]
-}
-
 func startsGroup(deltas []delta, index int) bool {
 	return index == 0 || !bytes.Equal(deltas[index].outputKey, deltas[index-1].outputKey)
 }
 
-// prefetchEntries consumes the terms of deltas.
-func (g *groupSet) prefetchEntries(deltas []delta) {
-	aggregates, groupID := g.stage.view.Aggregates, uint64(0)
-	for i := 0; i < len(deltas) && g.entries.GetMemoryBytes() > 0; i++ {
-		if startsGroup(deltas, i) {
-			groupID = decodeGroup(g.stage.outputs.Get(deltas[i].outputKey).Value).id
+// prefetchGroups sets the outputHash of the new deltas. It loads their groups, and then their shared entries.
+func (g *groupSet) prefetchGroups() {
+	loader := &g.stage.pipeline.prefetcher
+	for deltas := range slices.Chunk(g.deltas[g.prefetchedCount:], 2*prefetchLength) {
+		for i := range deltas {
+			if startsGroup(deltas, i) {
+				deltas[i].outputHash = loader.AddKey(g.stage.outputs, deltas[i].outputKey)
+			} else {
+				deltas[i].outputHash = deltas[i-1].outputHash
+			}
 		}
-		for number := range max(1, len(aggregates)) {
-			if rank, value := deltas[i].terms.ReadNext(); len(value) > 0 && groupID != 0 {
-				g.entries.PrefetchKey(g.buildEntryKey(groupID, &deltas[i], number, rank))
+		if loader.Flush(); g.entries.shared.GetMemoryBytes() > 0 {
+			g.prefetchEntries(deltas)
+		}
+	}
+	g.prefetchedCount = len(g.deltas)
+}
+
+func (g *groupSet) prefetchEntries(deltas []delta) {
+	var row rowtable.Cursor
+	var stored group
+	for i := range deltas {
+		if startsGroup(deltas, i) {
+			g.stage.outputs.Seek(&row, deltas[i].outputKey, deltas[i].outputHash)
+			stored.hasSharedEntries = false
+			stored.decode(row.Value)
+		}
+		terms := deltas[i].terms
+		for number := 0; stored.hasSharedEntries && number < max(1, len(g.stage.view.Aggregates)); number++ {
+			if rank, value := terms.ReadNext(); len(value) > 0 {
+				g.entries.shared.PrefetchKey(g.buildEntryKey(stored.id, &deltas[i], number, rank))
 			}
 		}
 	}
-	g.entries.FlushPrefetch()
+	g.entries.shared.FlushPrefetch()
 }
 
 // prefetchInputs covers the stages with joins.
 func (p *Pipeline) prefetchInputs(changes []change.Change) {
 	for _, s := range p.stages {
-		for i := range changes {
-			if len(s.view.Joins) > 0 && s.readsBaseTable(changes[i].Key) {
+		for i := 0; i < len(changes) && len(s.view.Joins) > 0; i++ {
+			if s.readsBaseTable(changes[i].Key) {
 				p.prefetcher.addInput(s, changes[i].Key)
 			}
 		}

@@ -3,7 +3,6 @@ package dataflow
 import (
 	"iter"
 	"maps"
-	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -32,8 +31,12 @@ type stageTables struct {
 }
 
 func (t *stageTables) readsBaseTable(key []byte) bool {
-	table := keyspace.GetTable(key)
-	return slices.ContainsFunc(t.baseTables, func(name string) bool { return name == string(table) })
+	for _, name := range t.baseTables {
+		if len(key) > len(name) && key[len(name)] == ':' && string(key[:len(name)]) == name {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *stageTables) listTables() []*rowtable.Table {
@@ -71,7 +74,7 @@ func (t *stageTables) convertRow(buffer *[]byte, row rowtable.Row) (outputKey, v
 	switch {
 	case row.Version == 0:
 	case t.outputs != nil:
-		outputKey, value = row.Key, decodeGroup(row.Value).output
+		outputKey, value = row.Key, decodeOutput(row.Value)
 	case len(t.view.Joins) == 0:
 		outputKey, value = splitProjection(row.Value)
 	default:

@@ -96,14 +96,20 @@ func (s *stage) receiveChange(input change.Change) {
 	if s.pipeline.err != nil || !s.needsInput(input.Key) {
 		return
 	}
-	if input.Kind == change.KindSet && s.readsBaseTable(input.Key) {
+	switch {
+	case input.Kind != change.KindSet || !s.readsBaseTable(input.Key):
+	case len(s.view.Joins) == 0:
+		input.Value = s.evaluator.ConvertFromRow(input.Value)
+	default:
 		input.Value = s.view.ConvertBaseValue(input.Value)
 	}
 	if input.Kind == change.KindSet && s.consumer == nil && s.pipeline.memberPresence.RecordRow(input.Key, input.Value) {
 		s.pipeline.hasPresenceChanged = true
 	}
 	if input.Kind == change.KindSet && len(s.view.Joins) == 0 {
-		extended, rowError := s.evaluator.Evaluate(s.scratch, input.Key, viewlang.Input{Value: input.Value, Version: input.Index}, nil)
+		// needsInput has matched the key.
+		row := viewlang.Input{Value: input.Value, Version: input.Index}
+		extended, rowError := s.evaluator.EvaluateMatch(s.scratch, input.Key, row, nil)
 		s.reportError(input.Key, rowError)
 		input.Value, s.scratch = s.selectNeeded(extended[len(s.scratch):]), extended
 		if len(input.Value) == 0 {
@@ -121,7 +127,7 @@ func (s *stage) addPending(input change.Change) {
 			s.applyChunk()
 		}
 	case s.pipeline.isLoading:
-		s.writeRow(&input)
+		s.writeInput(&input)
 		return
 	default:
 		s.pendingBytes += len(input.Key) + len(input.Value)
@@ -139,7 +145,7 @@ func (s *stage) applyChunk() {
 
 func (s *stage) finishChunk() {
 	if s.groups != nil {
-		s.groups.applyDeltas(false)
+		s.groups.applyChunk()
 	}
 	s.pipeline.checkProgress()
 }
@@ -176,34 +182,52 @@ func (s *stage) applyPending(index freshness.CommitIndex) {
 
 // applyContributions leaves the last of the pending transactions unfinished.
 func (s *stage) applyContributions() {
-	for i := range s.pending {
-		if i%prefetchLength == 0 {
-			s.pipeline.prefetcher.loadContributions(s, s.pending[i:min(i+prefetchLength, len(s.pending))])
+	var hashes [prefetchLength]rowtable.Hash
+	var row rowtable.Cursor
+	for batch := range slices.Chunk(s.pending, prefetchLength) {
+		for i := range batch {
+			hashes[i] = s.pipeline.prefetcher.AddKey(s.rows, batch[i].Key)
 		}
-		input := &s.pending[i]
-		if input.Index != s.index && !s.pipeline.isLoading {
-			s.finishTransaction()
-			s.index = input.Index
+		s.pipeline.prefetcher.Flush()
+		for i := range batch {
+			input := &batch[i]
+			if input.Index != s.index && !s.pipeline.isLoading {
+				if s.groups != nil {
+					s.groups.endTransaction()
+				}
+				s.index = input.Index
+			}
+			if s.rows.Seek(&row, input.Key, hashes[i]); !bytes.Equal(row.Value, input.Value) {
+				s.scratch = append(s.scratch, row.Value...)
+				s.writeRow(&row, input)
+				s.replaceContribution(input.Key, s.scratch[len(s.scratch)-len(row.Value):], input.Value)
+			}
 		}
-		if stored := s.rows.Get(input.Key).Value; !bytes.Equal(stored, input.Value) {
-			s.scratch = append(s.scratch, stored...)
-			s.writeRow(input)
-			s.replaceContribution(input.Key, s.scratch[len(s.scratch)-len(stored):], input.Value)
+		if s.groups != nil {
+			s.groups.applyEndedTransactions()
 		}
 	}
 }
 
 func (s *stage) finishTransaction() {
-	if s.groups != nil && s.pipeline.err == nil {
-		s.groups.applyDeltas(true)
+	if s.groups != nil {
+		s.groups.endTransaction()
+		s.groups.applyEndedTransactions()
 	}
 }
 
-func (s *stage) writeRow(input *change.Change) {
+func (s *stage) writeInput(input *change.Change) {
+	var row rowtable.Cursor
+	s.rows.Seek(&row, input.Key, s.rows.HashKey(input.Key))
+	s.writeRow(&row, input)
+}
+
+// writeRow applies input to row, which is at its key.
+func (s *stage) writeRow(row *rowtable.Cursor, input *change.Change) {
 	if input.Kind == change.KindSet {
-		s.rows.Put(rowtable.Row{Key: input.Key, Value: input.Value, Version: input.Index})
+		row.Put(input.Value, input.Index)
 	} else {
-		s.rows.Delete(input.Key)
+		row.Delete()
 		s.lastDeleteIndex = input.Index
 	}
 	if p := s.pipeline; !p.isLoading && !p.isRestoring && s.readsBaseTable(input.Key) {
@@ -220,7 +244,8 @@ func (s *stage) replaceContribution(fromKey []byte, previous, current viewlang.C
 	switch {
 	case len(previous) == 0 && len(current) == 0:
 	case s.groups != nil:
-		s.groups.deltas = appendDelta(appendDelta(s.groups.deltas, fromKey, previous, true), fromKey, current, false)
+		s.groups.addDelta(fromKey, previous, true)
+		s.groups.addDelta(fromKey, current, false)
 	case len(current) == 0:
 		outputKey, _ := previous.Split()
 		s.emit(change.Change{Index: s.index, Kind: change.KindDelete, Key: outputKey})

@@ -26,43 +26,49 @@ type prefetchTarget struct {
 	tag   uint64
 }
 
-// AddKey schedules the row at key, and flushes when the batch is full.
-func (p *Prefetcher) AddKey(table *Table, key []byte) {
-	s, tag := table.locateKey(key)
-	if len(s.index) == 0 {
-		return
-	}
+// AddKey schedules the row at key, and returns its Hash. It flushes when the batch is full.
+func (p *Prefetcher) AddKey(table *Table, key []byte) Hash {
+	hash := table.HashKey(key)
+	s, tag := table.locateHash(hash)
+	prefetch.Load(s)
 	p.targets[p.count] = prefetchTarget{shard: s, tag: tag}
 	if p.count++; p.count == len(p.targets) {
 		p.Flush()
 	}
+	return hash
 }
 
 // Flush loads the scheduled rows.
 func (p *Prefetcher) Flush() {
-	targets := p.targets[:p.count]
-	for _, target := range targets {
-		prefetch.Load(&target.shard.index[target.tag&uint64(len(target.shard.index)-1)])
+	targets := p.targets[:0]
+	for _, target := range p.targets[:p.count] {
+		if index := target.shard.index; len(index) > 0 {
+			prefetch.Load(&index[target.tag&uint64(len(index)-1)])
+			targets = append(targets, target)
+		}
 	}
 	var rows [prefetchBatchLength][]byte
 	rowCount := 0
 	for _, target := range targets {
 		index := target.shard.index
 		mask := uint64(len(index) - 1)
-		for position := target.tag & mask; index[position] != 0; position = (position + 1) & mask {
-			if index[position]&tagMask == target.tag {
-				rows[rowCount] = target.shard.arena[getOffset(index[position]):]
-				rowCount++
-				break
-			}
+		position, arena := target.tag&mask, target.shard.arena
+		for index[position] != 0 && index[position]&tagMask != target.tag {
+			position = (position + 1) & mask
 		}
-	}
-	for _, row := range rows[:rowCount] {
+		// A new row will be at the end of the arena.
+		row := arena[len(arena):cap(arena)]
+		if index[position] != 0 {
+			row = arena[getOffset(index[position]):]
+			rows[rowCount] = row
+			rowCount++
+		}
 		prefetch.LoadSlice(row[:min(cacheLineBytes, len(row))])
 	}
 	for _, row := range rows[:rowCount] {
-		body, _ := codec.CutBytes(row)
-		prefetch.LoadSlice(body)
+		if body, _ := codec.CutBytes(row); len(body) >= cacheLineBytes {
+			prefetch.LoadSlice(body[cacheLineBytes-1:])
+		}
 	}
 	p.count = 0
 }

@@ -44,8 +44,8 @@ type Row struct {
 type Table struct {
 	seed   uint64
 	shards [shardCount]shard
-	// encoded is the scratch memory of Put.
-	encoded []byte
+	// memoryBytes is the sum of shard.getMemoryBytes.
+	memoryBytes int
 }
 
 type shard struct {
@@ -64,66 +64,93 @@ type shard struct {
 // New returns an empty Table. A random seed keeps the order of one table from clustering in another.
 func New(seed uint64) *Table { return &Table{seed: seed} }
 
-func (t *Table) locateKey(key []byte) (s *shard, tag uint64) {
-	hash := xxh3.HashSeed(key, t.seed)
-	return &t.shards[hash>>tagBitCount%shardCount], hash & tagMask
+// Hash is that of a key in one Table and its clones.
+type Hash uint64
+
+// HashKey returns the Hash of key.
+func (t *Table) HashKey(key []byte) Hash { return Hash(xxh3.HashSeed(key, t.seed)) }
+
+func (t *Table) locateHash(hash Hash) (s *shard, tag uint64) {
+	return &t.shards[hash>>tagBitCount%shardCount], uint64(hash & tagMask)
+}
+
+// Cursor is the result of one lookup, which a write of that key reuses. It is valid until the next write to its Table.
+type Cursor struct {
+	Row
+	table *Table
+	hash  Hash
+	// position is that of the row in the index, or a vacant one. byteCount is its size in the arena, or zero.
+	position  uint64
+	byteCount int
+	// content is the row's memory after its key.
+	content []byte
+}
+
+// Seek sets c to the row at key, which has hash. c.Key is key, even if the row is absent.
+func (t *Table) Seek(c *Cursor, key []byte, hash Hash) {
+	s, tag := t.locateHash(hash)
+	c.table, c.hash, c.Key = t, hash, key
+	if c.position, c.content, c.byteCount = s.findRow(key, tag); c.byteCount == 0 {
+		c.Value, c.Version = nil, 0
+	} else {
+		c.Value, c.Version = decodeContent(c.content)
+	}
 }
 
 // Get returns the row at key.
 func (t *Table) Get(key []byte) Row {
-	s, tag := t.locateKey(key)
-	if position, byteCount := s.findRow(key, tag); byteCount > 0 {
+	s, tag := t.locateHash(t.HashKey(key))
+	if position, _, byteCount := s.findRow(key, tag); byteCount > 0 {
 		return s.decodeRow(s.index[position])
 	}
 	return Row{}
 }
 
-// Put stores a copy of row, whose Version must not be zero, and returns the copy of its value.
-func (t *Table) Put(row Row) []byte {
-	s, tag := t.locateKey(row.Key)
-	t.encoded = codec.AppendUint(codec.AppendUint(codec.AppendBytes(t.encoded[:0], row.Key), row.Version), len(row.Value))
-	usedBytes := len(t.encoded) + len(row.Value)
-	body := s.allocateBody(row.Key, tag, usedBytes)
-	value := body[copy(body, t.encoded):usedBytes:usedBytes]
-	copy(value, row.Value)
-	return value
+// Put stores a copy of value at c.Key, and returns it. version must not be zero, and value must not alias c.Value.
+func (c *Cursor) Put(value []byte, version freshness.CommitIndex) []byte {
+	s, tag := c.table.locateHash(c.hash)
+	content, usedBytes := c.content, codec.CountUintBytes(version)+codec.CountUintBytes(len(value))+len(value)
+	if len(content) < usedBytes || getOffset(s.index[c.position]) < s.sharedBytes ||
+		len(content)-usedBytes > max(maxUnusedBytes, usedBytes) {
+		previousMemoryBytes := s.getMemoryBytes()
+		content = s.allocateContent(c, tag, usedBytes)
+		c.table.memoryBytes += s.getMemoryBytes() - previousMemoryBytes
+	}
+	content = codec.AppendBytes(codec.AppendUint(content[:0], version), value)
+	return content[usedBytes-len(value) : usedBytes : usedBytes]
 }
 
-// allocateBody returns at least usedBytes of memory for the row at key: that which it has, or else new.
-func (s *shard) allocateBody(key []byte, tag uint64, usedBytes int) []byte {
-	position, previousBytes := s.findRow(key, tag)
-	capacity := usedBytes
-	if previousBytes > 0 {
-		body, _ := s.getBody(s.index[position])
-		if len(body) < usedBytes {
-			capacity += usedBytes/8 + minGrowthBytes
-		} else if getOffset(s.index[position]) >= s.sharedBytes && len(body)-usedBytes <= max(maxUnusedBytes, usedBytes) {
-			return body
-		}
+// allocateContent moves the row of c to new memory, and returns at least usedBytes of that.
+func (s *shard) allocateContent(c *Cursor, tag uint64, usedBytes int) []byte {
+	contentBytes, position := usedBytes, c.position
+	if c.byteCount > 0 && len(c.content) < usedBytes {
+		contentBytes += (len(c.Key)+usedBytes)/8 + minGrowthBytes
 	}
-	s.reserveSpace(binary.MaxVarintLen32+capacity, tag)
-	position, _ = s.findRow(key, tag)
-	if previousBytes == 0 {
+	capacity, indexLength := codec.CountUintBytes(len(c.Key))+len(c.Key)+contentBytes, len(s.index)
+	if s.reserveSpace(binary.MaxVarintLen32+capacity, tag); len(s.index) != indexLength {
+		position, _, _ = s.findRow(c.Key, tag)
+	}
+	if c.byteCount == 0 {
 		s.rowCount++
 	}
 	offset := len(s.arena)
-	s.arena = codec.AppendUint(s.arena, capacity)
-	s.arena = s.arena[:len(s.arena)+capacity]
+	arena := codec.AppendBytes(codec.AppendUint(s.arena, capacity), c.Key)
+	s.arena = arena[:len(arena)+contentBytes]
 	s.index[position] = uint64(offset+1)<<tagBitCount | tag
-	s.liveBytes += len(s.arena) - offset - previousBytes
-	return s.arena[len(s.arena)-capacity:]
+	s.liveBytes += len(s.arena) - offset - c.byteCount
+	return s.arena[len(arena):]
 }
 
-// Delete removes the row at key, if there is one.
-func (t *Table) Delete(key []byte) {
-	s, tag := t.locateKey(key)
-	vacant, byteCount := s.findRow(key, tag)
-	if byteCount == 0 {
+// Delete removes the row at c.Key, if there is one.
+func (c *Cursor) Delete() {
+	if c.byteCount == 0 {
 		return
 	}
+	s, _ := c.table.locateHash(c.hash)
+	vacant := c.position
 	s.unshareIndex()
 	s.rowCount--
-	s.liveBytes -= byteCount
+	s.liveBytes -= c.byteCount
 	// Each following entry moves into the vacancy unless that lies before its home position.
 	mask := uint64(len(s.index) - 1)
 	for position := (vacant + 1) & mask; s.index[position] != 0; position = (position + 1) & mask {
@@ -133,7 +160,9 @@ func (t *Table) Delete(key []byte) {
 	}
 	s.index[vacant] = 0
 	if cap(s.arena) > 4*(s.liveBytes+minSpareBytes) {
+		c.table.memoryBytes -= s.getMemoryBytes()
 		s.compactArena(s.liveBytes + s.liveBytes/2)
+		c.table.memoryBytes += s.getMemoryBytes()
 	}
 }
 
@@ -173,17 +202,14 @@ func (t *Table) GetSize() (rowCount, byteCount int) {
 }
 
 // GetMemoryBytes returns the size of the table's arrays.
-func (t *Table) GetMemoryBytes() (byteCount int) {
-	for i := range t.shards {
-		byteCount += cap(t.shards[i].arena) + 8*len(t.shards[i].index)
-	}
-	return byteCount
-}
+func (t *Table) GetMemoryBytes() int { return t.memoryBytes }
 
-// findRow returns the index position of key with its row's size, or else a vacant position and zero.
-func (s *shard) findRow(key []byte, tag uint64) (position uint64, byteCount int) {
+func (s *shard) getMemoryBytes() int { return cap(s.arena) + 8*len(s.index) }
+
+// findRow returns the index position of key with its row's content and size, or else only a vacant position.
+func (s *shard) findRow(key []byte, tag uint64) (position uint64, content []byte, byteCount int) {
 	if len(s.index) == 0 {
-		return 0, 0
+		return 0, nil, 0
 	}
 	mask := uint64(len(s.index) - 1)
 	for position = tag & mask; s.index[position] != 0; position = (position + 1) & mask {
@@ -191,11 +217,11 @@ func (s *shard) findRow(key []byte, tag uint64) (position uint64, byteCount int)
 			continue
 		}
 		body, byteCount := s.getBody(s.index[position])
-		if storedKey, _ := codec.CutBytes(body); bytes.Equal(storedKey, key) {
-			return position, byteCount
+		if storedKey, content := codec.CutBytes(body); bytes.Equal(storedKey, key) {
+			return position, content, byteCount
 		}
 	}
-	return position, 0
+	return position, nil, 0
 }
 
 func getOffset(entry uint64) int { return int(entry>>tagBitCount) - 1 }
@@ -210,9 +236,14 @@ func (s *shard) getBody(entry uint64) (body []byte, byteCount int) {
 func (s *shard) decodeRow(entry uint64) Row {
 	_, rest := codec.CutUint(s.arena[getOffset(entry):])
 	key, rest := codec.CutBytes(rest)
-	version, rest := codec.CutUint(rest)
+	value, version := decodeContent(rest)
+	return Row{Key: key, Value: value, Version: version}
+}
+
+func decodeContent(content []byte) ([]byte, freshness.CommitIndex) {
+	version, rest := codec.CutUint(content)
 	value, _ := codec.CutBytes(rest)
-	return Row{Key: key, Value: value, Version: freshness.CommitIndex(version)}
+	return value, freshness.CommitIndex(version)
 }
 
 func (s *shard) unshareIndex() {

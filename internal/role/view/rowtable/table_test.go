@@ -31,24 +31,28 @@ func TestTableMatchesMap(t *testing.T) {
 			key := fmt.Appendf(nil, "key%d", random.IntN(10_000))
 			_, isPresent := expected[string(key)]
 			require.Equal(t, isPresent, table.Get(key).Version != 0)
+			var cursor Cursor
+			table.Seek(&cursor, key, table.HashKey(key))
 			version++
 			if random.IntN(100) < deletePercent {
-				table.Delete(key)
+				cursor.Delete()
 				delete(expected, string(key))
 			} else {
 				row := Row{Key: key, Value: []byte(strings.Repeat("v", random.IntN(300))), Version: version}
 				expected[string(key)] = formatRow(row)
-				require.Equal(t, string(row.Value), string(table.Put(row)))
+				require.Equal(t, string(row.Value), string(cursor.Put(row.Value, row.Version)))
 			}
 		}
 		require.Equal(t, expected, collectRows(table))
 		require.Equal(t, expectedInClone, collectRows(clone))
 		rowCount, byteCount := table.GetSize()
 		require.Len(t, expected, rowCount)
-		capacity := 0
+		capacity, memoryBytes := 0, 0
 		for i := range table.shards {
 			capacity += cap(table.shards[i].arena)
+			memoryBytes += table.shards[i].getMemoryBytes()
 		}
+		require.Equal(t, memoryBytes, table.GetMemoryBytes())
 		require.LessOrEqual(t, capacity, 4*(byteCount+shardCount*minSpareBytes), "memory must follow the live rows")
 	}
 }

@@ -11,8 +11,6 @@ import (
 	"iter"
 	"slices"
 	"unsafe"
-
-	"github.com/betterfield/freshpath/internal/protocol/codec"
 )
 
 const (
@@ -30,7 +28,6 @@ type Map struct {
 	blocks []block
 	// blockIndex and leafIndex locate the last leaf found, which the next call often needs too.
 	blockIndex, leafIndex int
-	encoded               []byte
 	entryBytes            int
 	prefetcher            prefetcher
 }
@@ -42,7 +39,7 @@ type node[T any] struct {
 }
 
 type (
-	// The content of a leaf is length-prefixed keys and values, in ascending key order.
+	// The content of a leaf is a Leaf.
 	leaf  = node[byte]
 	block = node[leaf]
 )
@@ -90,41 +87,12 @@ func (m *Map) findLeaf(key []byte) *leaf {
 	return &m.blocks[m.blockIndex].content[m.leafIndex]
 }
 
-func cutEntry(entries []byte) (key, value, rest []byte) {
-	key, rest = codec.CutBytes(entries)
-	value, rest = codec.CutBytes(rest)
-	return key, value, rest
-}
-
-// findEntry returns the byte range of the entry at key, or else the empty range where it belongs.
-func findEntry(entries, key []byte) (start, end int) {
-	for ; start < len(entries); start = end {
-		entryKey, _, rest := cutEntry(entries[start:])
-		end = len(entries) - len(rest)
-		switch order := bytes.Compare(entryKey, key); {
-		case order == 0:
-			return start, end
-		case order > 0:
-			return start, start
-		}
-	}
-	return start, start
-}
-
-func copyEntries(entries []byte, extraBytes int) []byte {
-	return append(slices.Grow([]byte(nil), len(entries)+extraBytes+spareLeafBytes), entries...)
-}
-
 // Put stores copies of key and value.
 func (m *Map) Put(key, value []byte) {
 	l := m.findLeaf(key)
-	start, end := findEntry(l.content, key)
-	m.encoded = codec.AppendBytes(codec.AppendBytes(m.encoded[:0], key), value)
-	if growth := len(m.encoded) - (end - start); growth > cap(l.content)-len(l.content) {
-		l.content = copyEntries(l.content, growth)
-	}
-	m.entryBytes += len(m.encoded) - (end - start)
-	l.content = slices.Replace(l.content, start, end, m.encoded...)
+	m.entryBytes -= len(l.content)
+	l.content = Leaf(l.content).Put(key, value)
+	m.entryBytes += len(l.content)
 	if len(l.content) <= maxLeafBytes {
 		return
 	}
@@ -159,9 +127,9 @@ func splitLeaf(leaves []leaf, index int) []leaf {
 // Delete removes the entry at key, if there is one.
 func (m *Map) Delete(key []byte) {
 	l := m.findLeaf(key)
-	start, end := findEntry(l.content, key)
-	m.entryBytes -= end - start
-	l.content = slices.Delete(l.content, start, end)
+	m.entryBytes -= len(l.content)
+	l.content = Leaf(l.content).Delete(key)
+	m.entryBytes += len(l.content)
 	b, next := &m.blocks[m.blockIndex], m.leafIndex+1
 	switch {
 	case next < len(b.content) && (len(l.content) == 0 || len(l.content) < minLeafBytes && len(l.content)+len(b.content[next].content) <= maxLeafBytes):
@@ -180,30 +148,45 @@ func (m *Map) Delete(key []byte) {
 // GetMemoryBytes estimates the map's memory. Spare capacity and the blocks add about half to the entries.
 func (m *Map) GetMemoryBytes() int { return m.entryBytes + m.entryBytes/2 }
 
-// ListPrefix yields the entries whose key starts with prefix, in ascending order. They are valid
-// until the next write.
-func (m *Map) ListPrefix(prefix []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		for key, value := range m.ListFrom(prefix) {
-			if !bytes.HasPrefix(key, prefix) || !yield(key, value) {
-				return
-			}
-		}
-	}
+// Iterator visits entries in ascending order. It and they are valid until the next write.
+type Iterator struct {
+	// These remain of the current leaf, of the current block, and of the map.
+	entries []byte
+	leaves  []leaf
+	blocks  []block
 }
 
-// ListFrom is as ListPrefix for the entries whose key is at least start.
-func (m *Map) ListFrom(start []byte) iter.Seq2[[]byte, []byte] {
+// Seek returns an Iterator over the entries whose key is at least start.
+func (m *Map) Seek(start []byte) Iterator {
+	i := Leaf(m.findLeaf(start).content).Seek(start)
+	i.leaves, i.blocks = m.blocks[m.blockIndex].content[m.leafIndex+1:], m.blocks[m.blockIndex+1:]
+	return i
+}
+
+// ReadNext returns the next entry, or a nil key if there is none or its key does not start with prefix.
+func (i *Iterator) ReadNext(prefix []byte) (key, value []byte) {
+	for len(i.entries) == 0 {
+		switch {
+		case len(i.leaves) > 0:
+			i.entries, i.leaves = i.leaves[0].content, i.leaves[1:]
+		case len(i.blocks) > 0:
+			i.leaves, i.blocks = i.blocks[0].content, i.blocks[1:]
+		default:
+			return nil, nil
+		}
+	}
+	if key, value, i.entries = cutEntry(i.entries); !bytes.HasPrefix(key, prefix) {
+		return nil, nil
+	}
+	return key, value
+}
+
+// ListPrefix yields the entries whose key starts with prefix, as an Iterator does.
+func (m *Map) ListPrefix(prefix []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		offset, _ := findEntry(m.findLeaf(start).content, start)
-		for blockIndex, leafIndex := m.blockIndex, m.leafIndex; blockIndex < len(m.blocks); blockIndex, leafIndex = blockIndex+1, 0 {
-			for leaves := m.blocks[blockIndex].content; leafIndex < len(leaves); leafIndex, offset = leafIndex+1, 0 {
-				for entries := leaves[leafIndex].content[offset:]; len(entries) > 0; {
-					var key, value []byte
-					if key, value, entries = cutEntry(entries); !yield(key, value) {
-						return
-					}
-				}
+		for entries := m.Seek(prefix); ; {
+			if key, value := entries.ReadNext(prefix); key == nil || !yield(key, value) {
+				return
 			}
 		}
 	}
