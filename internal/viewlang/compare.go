@@ -203,7 +203,9 @@ func (c *compiler) compileMembership(n *ast.BinaryNode) *program {
 		}
 		left = left.decode(n)
 	}
-	return newCall(n, callee, left, right)
+	call := newCall(n, callee, left, right)
+	call.runPlain = newPlainMembership(left, right)
+	return call
 }
 
 // checkOrder fails unless values of t have an order.
@@ -280,7 +282,7 @@ func (c *compiler) compileOrdering(n *ast.BinaryNode, accepts func(order int) bo
 		result, err := compare(operands...)
 		return accepts(result), err
 	}, compared)
-	return newCall(n, callee,
+	return newCall(n, callee.makePlain(newPlainOrdering(accepts)),
 		left.checkTypes(n, accepted).convert(n, a.newComparisonConverter(b, compared)),
 		right.checkTypes(n, accepted).convert(n, b.newComparisonConverter(a, compared)))
 }

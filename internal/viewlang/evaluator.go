@@ -38,6 +38,9 @@ type Evaluator struct {
 	// scans holds the last of each of rows that had a field read.
 	scans []scannedRow
 
+	// plainCallCount bounds the work of a plainProgram, which evaluates x in `a < x < b` twice.
+	plainCallCount int
+
 	machine machine
 	number  Decimal
 	ranker  ranker
@@ -59,6 +62,10 @@ type scannedRow struct {
 	isScanned bool
 }
 
+func (s *scannedRow) holdsRow(row []byte, generation uint64) bool {
+	return s.row == unsafe.SliceData(row) && s.generation == generation
+}
+
 func newEvaluator(d *Definition) *Evaluator {
 	e := &Evaluator{definition: d, rows: make([]Input, 1+len(d.Joins))}
 	e.fields, e.machine.evaluator = make([][2]extractedField, len(d.references)), e
@@ -71,7 +78,7 @@ func newEvaluator(d *Definition) *Evaluator {
 // scanRow returns the members of row, which is e.rows[index], or nil if scanMembers declines it.
 func (e *Evaluator) scanRow(index int, row []byte) []jsonValue {
 	scan := &e.scans[index]
-	if scan.row != unsafe.SliceData(row) || scan.generation != e.generation {
+	if !scan.holdsRow(row, e.generation) {
 		scan.row, scan.generation = unsafe.SliceData(row), e.generation
 		scan.isScanned = scanMembers(row, e.definition.memberNames[index], scan.members)
 	}
@@ -334,16 +341,18 @@ func (e *Evaluator) evaluateExpression(compiled *expression) (jsonValue, error) 
 	if compiled.program == nil {
 		return e.resolveReference(compiled.variables[0])
 	}
+	if e.plainCallCount = 0; compiled.program.runPlain != nil {
+		if value := compiled.program.runPlain(e); value.valueType != 0 {
+			return e.convertFromPlain(value), nil
+		}
+	}
 	result, err := e.machine.runExpression(compiled)
 	if err != nil {
 		return jsonValue{}, err
 	}
 	switch typed := result.(type) {
 	case bool:
-		if typed {
-			return jsonValue{text: "true", kind: gjson.True}, nil
-		}
-		return jsonValue{text: "false", kind: gjson.False}, nil
+		return newBooleanValue(typed), nil
 	case int:
 		return e.formatInteger(int64(typed)), nil
 	case exactNumber:
@@ -360,7 +369,13 @@ func (e *Evaluator) resolveReference(target *variable) (jsonValue, error) {
 	if target.kind == referenceKeyPart {
 		return newStringValue(e.parts[target.index]), nil
 	}
-	switch row := &e.rows[target.index]; {
+	row, scan := &e.rows[target.index], &e.scans[target.index]
+	if target.plainKinds != 0 && scan.isScanned && scan.holdsRow(row.Value, e.generation) {
+		if member := &scan.members[target.memberIndex]; target.plainKinds>>member.kind&1 != 0 {
+			return jsonValue{text: member.text, kind: member.kind}, nil
+		}
+	}
+	switch {
 	case IsFailure(row.Value):
 		return decodeFailedRow(row.Value).resolveReference(&target.reference)
 	case target.kind == referenceVersion:
@@ -375,9 +390,8 @@ func (e *Evaluator) resolveReference(target *variable) (jsonValue, error) {
 }
 
 func (e *Evaluator) readField(target *variable, row []byte) (jsonValue, error) {
-	// A scanned member costs no more than a lookup in recent.
-	recent, isRetained := &e.fields[target.fieldIndex], e.AreRowsImmutable || !target.isPlainMember()
-	for i := 0; i < len(recent) && isRetained; i++ {
+	recent := &e.fields[target.fieldIndex]
+	for i := range recent {
 		if recent[i].row == unsafe.SliceData(row) && recent[i].generation == e.generation {
 			return recent[i].value, nil
 		}
@@ -393,10 +407,7 @@ func (e *Evaluator) readField(target *variable, row []byte) (jsonValue, error) {
 	if value.text == "" && target.field != "" {
 		return value, e.definition.checkColumn(&target.reference, row)
 	}
-	if isRetained {
-		recent[1] = recent[0]
-		recent[0] = extractedField{row: unsafe.SliceData(row), generation: e.generation, value: value}
-	}
+	recent[0], recent[1] = extractedField{row: unsafe.SliceData(row), generation: e.generation, value: value}, recent[0]
 	return value, nil
 }
 

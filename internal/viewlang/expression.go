@@ -217,11 +217,10 @@ func (c *compiler) compileBinary(n *ast.BinaryNode) *program {
 	case "and", "&&", "or", "||":
 		left, right := c.compileOperand(n, n.Left, typeBoolean), c.convertOperand(n, n.Right, typeBoolean|typeNull)
 		isOr := n.Operator == "or" || n.Operator == "||"
-		return newShortCircuit(mergeTypes(booleanType, right.valueType), left, right,
-			func(value any) bool { return value == isOr })
+		return newShortCircuit(mergeTypes(booleanType, right.valueType), left, right, !isOr)
 	case "??":
 		left, right := c.unifyBranches(n, n.Left, n.Right)
-		return newShortCircuit(left.valueType, left, right, func(value any) bool { return value != nil })
+		return newShortCircuit(left.valueType, left, right, nil)
 	case "matches":
 		return c.compileMatch(n)
 	case "contains", "startsWith", "endsWith":

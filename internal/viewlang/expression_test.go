@@ -125,3 +125,26 @@ func TestStringKeepsNullAndFormatsJSON(t *testing.T) {
 		`string(row.options)`:                        `"{\"a\":true,\"b\":[1.5,\"x y\",null]}"`,
 	})
 }
+
+func TestPlainProgramsEqualTheirPrograms(t *testing.T) {
+	values := strings.Fields(`null true false 0 -0 7 -2.5 7.0 0.000001 0.0000001 999999999999 1e2 "7" "a" "\u0061" [7]`)
+	for _, source := range []string{
+		"row.a + row.b", "row.a - row.b", "row.a * row.b", "row.a == row.b", "row.a != 'a'", "row.a <= row.b",
+		"row.a && row.b", "row.a || !row.b", "row.a ?? row.b", "row.a ? row.b : 0.5", "row.a in [7, 'a', null]",
+	} {
+		text := fmt.Sprintf("from: t:<id>\nkey: v:<id>\nmembers: {row: {optional a: any, optional b: any}}\nselect: %q", source)
+		definition, err := parseDefinition(text)
+		require.NoError(t, err)
+		compiled := definition.columns[0].value.program
+		runPlain, evaluator := compiled.runPlain, definition.AcquireEvaluator()
+		require.NotNil(t, runPlain, source)
+		for i := range len(values) * len(values) {
+			row := Input{Version: 1, Value: fmt.Appendf(nil, `{"a":%s,"b":%s}`, values[i/len(values)], values[i%len(values)])}
+			compiled.runPlain = nil
+			expected, _ := evaluator.Evaluate(nil, []byte("t:1"), row, nil)
+			compiled.runPlain = runPlain
+			actual, _ := evaluator.Evaluate(nil, []byte("t:1"), row, nil)
+			require.Equal(t, string(expected), string(actual), "source=%s row=%s", source, row.Value)
+		}
+	}
+}

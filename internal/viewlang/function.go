@@ -14,6 +14,8 @@ type function struct {
 	result        typeSet
 	// call must not retain its slice of operands.
 	call exactFunction
+	// callPlain is nil, or gives the result of call or an unknown one.
+	callPlain plainOperator
 	// countSteps replaces the default cost, which is a visit of all operands and of the result.
 	countSteps func(operands []any) int
 	// extraStepFactor adds that many visits of the operands to the default cost.
@@ -28,6 +30,11 @@ func newFunction(result typeSet, call exactFunction, parameters ...typeSet) *fun
 
 func (f *function) makeLastOptional() *function {
 	f.optionalCount = 1
+	return f
+}
+
+func (f *function) makePlain(operator plainOperator) *function {
+	f.callPlain = operator
 	return f
 }
 
@@ -65,9 +72,10 @@ var (
 	sliceAccess   = newFunction(typeString|typeArray|typeNull, sliceOperand, typeString|typeArray|typeNull, typeNumber).makeShallow(0)
 	arrayLiteral  = newFunction(typeArray, func(operands ...any) (any, error) { return append([]any{}, operands...), nil }, typeAny).makeShallow(0)
 	objectLiteral = newFunction(typeObject, buildObject, typeAny).makeShallow(objectStepCount)
-	addition      = newFunction(typeNumber, addNumbers, typeNumber)
+	addition      = newFunction(typeNumber, addNumbers, typeNumber).makePlain(addPlain)
 	concatenation = newFunction(typeString, addOperands, typeString)
-	negation      = newFunction(typeBoolean, func(operands ...any) (any, error) { return operands[0] == false, nil }, typeBoolean)
+	negation      = newFunction(typeBoolean, func(operands ...any) (any, error) { return operands[0] == false, nil }, typeBoolean).
+			makePlain(negatePlain)
 )
 
 var unaryOperators = map[string]*function{
@@ -78,15 +86,17 @@ var unaryOperators = map[string]*function{
 }
 
 var binaryOperators = map[string]*function{
-	"+":  newFunction(typeOrdered, addOperands, typeOrdered),
-	"-":  newFunction(typeNumber, subtractNumbers, typeNumber),
-	"*":  newFunction(typeNumber, multiplyNumbers, typeNumber),
+	"+":  newFunction(typeOrdered, addOperands, typeOrdered).makePlain(addPlain),
+	"-":  newFunction(typeNumber, subtractNumbers, typeNumber).makePlain(subtractPlain),
+	"*":  newFunction(typeNumber, multiplyNumbers, typeNumber).makePlain(multiplyPlain),
 	"/":  newFunction(typeNumber, newDivision(func(a, b *big.Rat) *big.Rat { return new(big.Rat).Quo(a, b) }), typeNumber),
 	"%":  newFunction(typeNumber, newDivision(computeRemainder), typeNumber),
 	"**": newFunction(typeNumber, computePower, typeNumber),
 	"^":  newFunction(typeNumber, computePower, typeNumber),
-	"==": newFunction(typeBoolean, func(operands ...any) (any, error) { return areEqual(operands[0], operands[1]), nil }, typeAny),
-	"!=": newFunction(typeBoolean, func(operands ...any) (any, error) { return !areEqual(operands[0], operands[1]), nil }, typeAny),
+	"==": newFunction(typeBoolean, func(operands ...any) (any, error) { return areEqual(operands[0], operands[1]), nil }, typeAny).
+		makePlain(checkPlainEquality),
+	"!=": newFunction(typeBoolean, func(operands ...any) (any, error) { return !areEqual(operands[0], operands[1]), nil }, typeAny).
+		makePlain(checkPlainInequality),
 	"in": newFunction(typeBoolean, checkMembership, typeAny, typeArray|typeObject|typeNull),
 	"..": newFunction(typeArray, buildRange, typeNumber),
 

@@ -109,6 +109,13 @@ func newStringValue(content string) jsonValue {
 	return jsonValue{text: content, kind: gjson.String, isDecoded: true}
 }
 
+func newBooleanValue(isTrue bool) jsonValue {
+	if isTrue {
+		return jsonValue{text: "true", kind: gjson.True}
+	}
+	return jsonValue{text: "false", kind: gjson.False}
+}
+
 func parseValue(text string) jsonValue {
 	result := gjson.Parse(text)
 	return jsonValue{text: result.Raw, kind: result.Type}

@@ -12,6 +12,8 @@ type program struct {
 	// types holds each JSON type that the value can have, even in a row that contradicts its schema.
 	types typeSet
 	run   func(m *machine) (any, error)
+	// runPlain is nil unless the node is one that plain.go implements, as are those below it.
+	runPlain plainProgram
 	// isConstant says that run needs no machine. variable is set if run only loads that.
 	isConstant bool
 	variable   *variable
@@ -47,7 +49,7 @@ func deriveTextType(operands ...*program) *valueType {
 
 func newConstant(value any) *program {
 	constant := &program{types: getType(value), isConstant: true, run: func(*machine) (any, error) { return value, nil }}
-	constant.valueType = getResultType(constant.types)
+	constant.valueType, constant.runPlain = getResultType(constant.types), newPlainConstant(value)
 	if text, isString := value.(string); isString {
 		constant.valueType = &valueType{kind: kindLiteral, literals: []string{text}}
 	}
@@ -59,7 +61,8 @@ func newCall(node ast.Node, callee *function, operands ...*program) *program {
 	if result == textType {
 		result = deriveTextType(operands...)
 	}
-	return &program{valueType: result, types: callee.result, run: func(m *machine) (any, error) {
+	runPlain := newPlainCall(callee.callPlain, operands)
+	return &program{valueType: result, types: callee.result, runPlain: runPlain, run: func(m *machine) (any, error) {
 		start := len(m.stack)
 		for _, operand := range operands {
 			value, err := operand.run(m)
@@ -74,11 +77,13 @@ func newCall(node ast.Node, callee *function, operands ...*program) *program {
 	}}
 }
 
-// newShortCircuit returns the value of left if isResult accepts it, and otherwise that of right.
-func newShortCircuit(result *valueType, left, right *program, isResult func(value any) bool) *program {
-	return &program{valueType: result, types: left.types | right.types, run: func(m *machine) (any, error) {
+// newShortCircuit returns the value of right if left gives continuation, and otherwise that of left. For `&&` and `||`,
+// left is a boolean.
+func newShortCircuit(result *valueType, left, right *program, continuation any) *program {
+	runPlain := newPlainChoice(left, continuation, right, left)
+	return &program{valueType: result, types: left.types | right.types, runPlain: runPlain, run: func(m *machine) (any, error) {
 		m.stepCount++
-		if value, err := left.run(m); err != nil || isResult(value) {
+		if value, err := left.run(m); err != nil || value != continuation {
 			return value, err
 		}
 		return right.run(m)
@@ -86,7 +91,8 @@ func newShortCircuit(result *valueType, left, right *program, isResult func(valu
 }
 
 func newConditional(condition, ifTrue, ifFalse *program) *program {
-	return &program{valueType: ifTrue.valueType, types: ifTrue.types | ifFalse.types, run: func(m *machine) (any, error) {
+	types, runPlain := ifTrue.types|ifFalse.types, newPlainChoice(condition, true, ifTrue, ifFalse)
+	return &program{valueType: ifTrue.valueType, types: types, runPlain: runPlain, run: func(m *machine) (any, error) {
 		m.stepCount++
 		switch value, err := condition.run(m); {
 		case err != nil:
@@ -110,7 +116,8 @@ func (p *program) checkTypes(node ast.Node, accepted typeSet) *program {
 	if p.types&^accepted == 0 {
 		return p
 	}
-	return &program{valueType: p.valueType, types: accepted, run: func(m *machine) (any, error) {
+	runPlain := p.runPlain.checkTypes(accepted)
+	return &program{valueType: p.valueType, types: accepted, runPlain: runPlain, run: func(m *machine) (any, error) {
 		value, err := p.run(m)
 		if err != nil {
 			return nil, err

@@ -45,6 +45,8 @@ type variable struct {
 	fieldIndex int
 	// memberIndex is that of field in Definition.memberNames, if field is set.
 	memberIndex int
+	// plainKinds has a bit for each gjson.Type with which that member is the value, and passes checks.
+	plainKinds uint8
 }
 
 // findVariable returns nil unless node is a reference.
@@ -109,6 +111,7 @@ func (c *compiler) compileVariable(target *variable) *program {
 	if index < 0 {
 		index, e.variables = len(e.variables), append(e.variables, target)
 		if target.fieldIndex = c.definition.addReference(target.reference); target.field != "" {
+			target.plainKinds = target.findPlainKinds()
 			names := &c.definition.memberNames[target.index]
 			if target.memberIndex = slices.Index(*names, target.field); target.memberIndex < 0 {
 				target.memberIndex, *names = len(*names), append(*names, target.field)
@@ -117,7 +120,7 @@ func (c *compiler) compileVariable(target *variable) *program {
 	}
 	return &program{
 		valueType: target.valueType, types: referenceTypes[target.kind], variable: e.variables[index],
-		run: func(m *machine) (any, error) { return m.loadVariable(index) },
+		run: func(m *machine) (any, error) { return m.loadVariable(index) }, runPlain: newPlainVariable(e.variables[index]),
 	}
 }
 
@@ -133,8 +136,18 @@ func (d *Definition) addReference(target reference) int {
 	return len(d.references) - 1
 }
 
-func (v *variable) isPlainMember() bool {
-	return len(v.path) == 1 && v.field != "" && !v.checks[1].declared.hasCheckedContent
+// findPlainKinds returns v.plainKinds.
+func (v *variable) findPlainKinds() (kinds uint8) {
+	if len(v.path) != 1 || v.valueType.isWholeText || v.checks[0].rejected&typeObject != 0 ||
+		v.checks[1].declared.hasCheckedContent {
+		return 0
+	}
+	for _, kind := range []gjson.Type{gjson.False, gjson.True, gjson.Number, gjson.String} {
+		if v.checks[1].checkValue(jsonValue{kind: kind}) == nil {
+			kinds |= 1 << kind
+		}
+	}
+	return kinds
 }
 
 // extractValue returns the variable's field of a row, which is valid JSON, and checks its declarations. members is nil,

@@ -27,7 +27,9 @@ var errAmbiguousKey = errors.New("different values of the placeholders give this
 
 // delta adds a contribution to its group, or retracts one.
 type delta struct {
-	outputKey, fromKey      []byte
+	outputKey []byte
+	// keySuffix is the `from` key without its table's name.
+	keySuffix               []byte
 	terms                   viewlang.Terms
 	outputHash              rowtable.Hash
 	isRetraction, isFailure bool
@@ -112,7 +114,8 @@ func (g *groupSet) addDelta(fromKey []byte, contribution viewlang.Contribution, 
 	g.deltas = slices.Grow(g.deltas, 1)[:len(g.deltas)+1]
 	d := &g.deltas[len(g.deltas)-1]
 	d.outputKey, d.terms = contribution.Split()
-	d.fromKey, d.isRetraction, d.isFailure = fromKey, isRetraction, contribution.GetExtent() != viewlang.ExtentNotFailed
+	d.keySuffix = fromKey[len(g.stage.view.FromTable):]
+	d.isRetraction, d.isFailure = isRetraction, contribution.GetExtent() != viewlang.ExtentNotFailed
 }
 
 // endTransaction leaves the stage's current transaction to applyEndedTransactions.
@@ -309,15 +312,15 @@ func (g *groupSet) updateBoundaries(current *group, deltas []delta) (common []by
 	}
 	g.entryKey = appendEntryPrefix(g.entryKey[:0], current.id, boundaryTermNumber)
 	if firstKey, _ := g.entries.findEntry(g.entryKey, g.entryKey); firstKey != nil {
-		boundaries, fromKey := codec.CutBytes(firstKey[len(g.entryKey):])
-		return slices.Clone(boundaries), g.findNextRank(firstKey[:len(firstKey)-len(fromKey)]) != nil
+		boundaries, keySuffix := codec.CutBytes(firstKey[len(g.entryKey):])
+		return slices.Clone(boundaries), g.findNextRank(firstKey[:len(firstKey)-len(keySuffix)]) != nil
 	}
 	return nil, false
 }
 
 // findNextRank returns the key of the first entry with the prefix g.entryKey after those that start with rankedPrefix, or nil.
 func (g *groupSet) findNextRank(rankedPrefix []byte) []byte {
-	// A `from` key follows the rank, and starts with a table name, which is ASCII.
+	// A keySuffix follows the rank, and starts with a colon.
 	key, _ := g.entries.findEntry(slices.Concat(rankedPrefix, []byte{0xFF}), g.entryKey)
 	return key
 }
@@ -402,7 +405,9 @@ func (g *groupSet) updateProjection(current *group, outputKey []byte, deltas []d
 	}
 	rankEnd := len(g.entryKey) + viewlang.ValueHashBytes
 	if otherKey := g.findNextRank(firstKey[:rankEnd]); otherKey != nil {
-		cause := fmt.Errorf("the input rows %.200q and %.200q give different values for it", firstKey[rankEnd:], otherKey[rankEnd:])
+		table := g.stage.view.FromTable
+		cause := fmt.Errorf("the input rows %.200q and %.200q give different values for it",
+			table+string(firstKey[rankEnd:]), table+string(otherKey[rankEnd:]))
 		g.stage.reportError(outputKey, &viewlang.RowError{Reason: viewlang.ReasonDuplicateKey, Cause: cause})
 		current.output = g.stage.view.EncodeFailure(outputKey, cause)
 	}
@@ -419,7 +424,7 @@ func (g *groupSet) updateEntry(groupID uint64, d *delta, termNumber int, rank, v
 }
 
 func (g *groupSet) buildEntryKey(groupID uint64, d *delta, termNumber int, rank []byte) []byte {
-	g.entryKey = append(append(appendEntryPrefix(g.entryKey[:0], groupID, termNumber), rank...), d.fromKey...)
+	g.entryKey = append(append(appendEntryPrefix(g.entryKey[:0], groupID, termNumber), rank...), d.keySuffix...)
 	return g.entryKey
 }
 
