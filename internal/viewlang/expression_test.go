@@ -132,7 +132,7 @@ func TestPlainProgramsEqualTheirPrograms(t *testing.T) {
 		"row.a + row.b", "row.a - row.b", "row.a * row.b", "row.a == row.b", "row.a != 'a'", "row.a <= row.b",
 		"row.a && row.b", "row.a || !row.b", "row.a ?? row.b", "row.a ? row.b : 0.5", "row.a in [7, 'a', null]",
 	} {
-		text := fmt.Sprintf("from: t:<id>\nkey: v:<id>\nmembers: {row: {optional a: any, optional b: any}}\nselect: %q", source)
+		text := fmt.Sprintf("%smembers: {row: {optional a: any, optional b: any}}\nselect: %q", minimalView, source)
 		definition, err := parseDefinition(text)
 		require.NoError(t, err)
 		compiled := definition.columns[0].value.program

@@ -8,8 +8,9 @@ import (
 )
 
 // The functions of this file validate a row and find its members in one pass, where the library takes one for the
-// validation and one for each member (journal/view-speed.md). They can decline valid JSON, which the library then takes.
-// Each returns the offset after what it has accepted, or declined. FuzzScanAgreesWithLibrary compares the two.
+// validation and one for each member (journal/view-speed.md). They can decline valid JSON, which the library then
+// takes. Each returns the offset after what it has accepted, or declined.
+// FuzzScanAgreesWithLibrary compares the two.
 
 const (
 	// declined is past the end of any text, so the next bounds check rejects it too.

@@ -80,8 +80,8 @@ func newCall(node ast.Node, callee *function, operands ...*program) *program {
 // newShortCircuit returns the value of right if left gives continuation, and otherwise that of left. For `&&` and `||`,
 // left is a boolean.
 func newShortCircuit(result *valueType, left, right *program, continuation any) *program {
-	runPlain := newPlainChoice(left, continuation, right, left)
-	return &program{valueType: result, types: left.types | right.types, runPlain: runPlain, run: func(m *machine) (any, error) {
+	types, runPlain := left.types|right.types, newPlainChoice(left, continuation, right, left)
+	return &program{valueType: result, types: types, runPlain: runPlain, run: func(m *machine) (any, error) {
 		m.stepCount++
 		if value, err := left.run(m); err != nil || value != continuation {
 			return value, err

@@ -5,8 +5,8 @@ import "github.com/betterfield/freshpath/internal/role/view/sortedmap"
 // maxInlineBytes bounds the entries that a group keeps in its own row, which each of its changes copies.
 const maxInlineBytes = 2 << 10
 
-// entrySet orders the terms of each top-k, projection, min and max. A key is the group's id, the term's number, its rank
-// and its delta.keySuffix. A value is JSON text. Its methods apply to the group that is being updated.
+// entrySet orders the terms of each top-k, projection, min and max. A key is the group's id, the term's number, its
+// rank and its delta.keySuffix. A value is JSON text. Its methods apply to the group that is being updated.
 type entrySet struct {
 	// shared holds the entries of each group that has ever exceeded maxInlineBytes.
 	shared sortedmap.Map
