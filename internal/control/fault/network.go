@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -87,7 +89,9 @@ type conn struct {
 
 	// isReceiving says that Read takes its bytes from inbound.
 	isReceiving bool
-	senderOnce  sync.Once
+	// healthy is the memory of ReceiveInput.
+	healthy    healthyReceiver
+	senderOnce sync.Once
 	// unsentBytes counts queued bytes until the socket has taken them.
 	unsentBytes atomic.Int64
 }
@@ -118,11 +122,7 @@ func (c *conn) Read(data []byte) (int, error) {
 		if c.inbound.isHealthy() {
 			return byteCount, err
 		}
-		c.inbound.push(data[:byteCount], err)
-		c.isReceiving = true
-		if err == nil {
-			go c.receive()
-		}
+		c.startQueueing(data[:byteCount], err)
 	}
 	byteCount, err := c.inbound.pop(data)
 	if errors.Is(err, errLinkHealed) {
@@ -131,6 +131,60 @@ func (c *conn) Read(data []byte) (int, error) {
 		return c.Read(data)
 	}
 	return byteCount, err
+}
+
+// startQueueing takes the result of the first read on an unhealthy link.
+func (c *conn) startQueueing(data []byte, err error) {
+	c.inbound.push(data, err)
+	c.isReceiving = true
+	if err == nil {
+		go c.receive()
+	}
+}
+
+// ReceiveInput implements wire.EventSocket while the link is healthy.
+func (c *conn) ReceiveInput(receiver wire.Receiver, turns *memory.Turns) error {
+	for {
+		if c.isReceiving || c.userContext.Err() != nil {
+			byteCount, err := c.Read(receiver.AcquireBuffer())
+			if step := receiver.ConsumeInput(byteCount); step == wire.StepStop || err != nil {
+				return err
+			}
+			continue
+		}
+		c.healthy = healthyReceiver{Receiver: receiver, inbound: c.inbound}
+		err := wire.ReceiveInput(c.Conn, &c.healthy, turns)
+		if c.userContext.Err() != nil {
+			return net.ErrClosed
+		}
+		if !c.healthy.hasFailed {
+			return err
+		}
+		c.startQueueing(c.healthy.withheld, err)
+	}
+}
+
+// healthyReceiver passes input on until a read finds the link unhealthy.
+type healthyReceiver struct {
+	wire.Receiver
+	inbound          *delayQueue
+	buffer, withheld []byte
+	hasFailed        bool
+}
+
+func (r *healthyReceiver) AcquireBuffer() []byte {
+	r.buffer = r.Receiver.AcquireBuffer()
+	return r.buffer
+}
+
+func (r *healthyReceiver) ConsumeInput(byteCount int) wire.ReceiveStep {
+	data := r.buffer[:byteCount]
+	if r.buffer = nil; r.inbound.isHealthy() {
+		return r.Receiver.ConsumeInput(byteCount)
+	}
+	r.withheld, r.hasFailed = slices.Clone(data), true
+	r.Receiver.ConsumeInput(0)
+	return wire.StepStop
 }
 
 // GetArrivalTime implements wire.ArrivalTimer. Delayed input has no time, because its delay stands for the network's.

@@ -29,13 +29,11 @@ var (
 	errHTTPRequest = errors.New("an HTTP request arrived on the Redis port")
 )
 
-// inputBuffer is held by a connection only while it has unparsed input.
-type inputBuffer struct {
-	data      []byte
-	arguments [][]byte
-}
-
-var inputPool = sync.Pool{New: func() any { return &inputBuffer{data: make([]byte, 0, inputBufferBytes)} }}
+var (
+	inputPool = memory.NewBufferPool(inputBufferBytes)
+	// argumentsPool holds the memory of parseInput.
+	argumentsPool = sync.Pool{New: func() any { return new([][]byte) }}
+)
 
 // connection is one Redis client. Its fields belong to serve and the Receiver methods, except for
 // queue, which has its own lock, and writer, which belongs to the draining goroutine while one runs.
@@ -46,8 +44,10 @@ type connection struct {
 	cancel context.CancelFunc
 	id     int64
 
-	input  *inputBuffer
-	parser parser
+	input memory.InputBuffer
+	// isInputFull says that the input that is being parsed fills its buffer.
+	isInputFull bool
+	parser      parser
 	// inputMemory covers input and the open transaction.
 	inputMemory memory.InputReservation
 	// inputErr, once set, ends the input after the current command.
@@ -112,7 +112,7 @@ func (c *connection) serve(firstByte byte) {
 	}
 	c.releaseInput()
 	c.transaction = nil
-	c.accountInput()
+	c.inputMemory.Resize(0)
 	if !errors.Is(err, io.EOF) && !errors.Is(err, errFinalReply) {
 		c.cancel()
 	}
@@ -127,12 +127,7 @@ func (c *connection) serve(firstByte byte) {
 }
 
 // AcquireBuffer implements delivery.Receiver.
-func (c *connection) AcquireBuffer() []byte {
-	if c.input == nil {
-		c.input = inputPool.Get().(*inputBuffer)
-	}
-	return c.input.data[len(c.input.data):cap(c.input.data)]
-}
+func (c *connection) AcquireBuffer() []byte { return c.input.AcquireSpace(inputPool) }
 
 // ConsumeInput implements delivery.Receiver.
 func (c *connection) ConsumeInput(byteCount int, queueingDelay time.Duration) (isFull bool, err error) {
@@ -142,10 +137,11 @@ func (c *connection) ConsumeInput(byteCount int, queueingDelay time.Duration) (i
 		c.server.env.Admission.EndTurn(&c.turn)
 	}
 	c.turnSequence = c.nextSequence
-	c.input.data = c.input.data[:len(c.input.data)+byteCount]
-	mayHaveMoreInput := len(c.input.data) == cap(c.input.data)
+	c.input.Extend(byteCount)
+	c.isInputFull = len(c.input.Data) == c.input.GetBufferBytes()
+	mayHaveMoreInput := c.isInputFull
 	c.parseInput()
-	if c.closesWhenIdle && c.input == nil && !mayHaveMoreInput && c.inputErr == nil {
+	if c.closesWhenIdle && len(c.input.Data) == 0 && !mayHaveMoreInput && c.inputErr == nil {
 		c.server.countDrop("overdue_input")
 		c.inputErr = errFinalReply
 	}
@@ -154,21 +150,20 @@ func (c *connection) ConsumeInput(byteCount int, queueingDelay time.Duration) (i
 
 // parseInput starts the complete commands, as far as the queue has space.
 func (c *connection) parseInput() {
-	input := c.input
-	unparsed := input.data
+	input, unparsed, pooled := c.input.Data, c.input.Data, argumentsPool.Get().(*[][]byte)
 	for len(unparsed) > 0 && c.inputErr == nil && !c.isQueueFull {
 		// Runs of GET skip the command table, unless a transaction or tracking changes their replies.
 		if c.transaction == nil && c.tracking == trackingOff && !c.principal.IsAnonymous() && c.unannounced == nil {
 			var length int
-			if input.arguments, length = c.parser.parseGets(unparsed, input.arguments[:0]); length > 0 {
-				c.addGets(input.arguments)
+			if *pooled, length = c.parser.parseGets(unparsed, (*pooled)[:0]); length > 0 {
+				c.addGets(*pooled)
 				unparsed = unparsed[length:]
 				c.socket.EndRequest(len(unparsed) > 0)
 				continue
 			}
 		}
-		arguments, length, err := c.parser.parseCommand(unparsed, input.arguments[:0])
-		input.arguments = arguments
+		arguments, length, err := c.parser.parseCommand(unparsed, (*pooled)[:0])
+		*pooled = arguments
 		if err != nil {
 			c.failInput("protocol_error", fmt.Errorf("Protocol error: %w", err)) //nolint:staticcheck // Clients match Redis's capitalization.
 		} else if length == 0 {
@@ -176,7 +171,7 @@ func (c *connection) parseInput() {
 		} else {
 			unparsed = unparsed[length:]
 			if len(arguments) > 0 {
-				c.isSingleCommand = length == len(input.data)
+				c.isSingleCommand = length == len(input)
 				c.executeCommand(arguments)
 			}
 		}
@@ -187,13 +182,18 @@ func (c *connection) parseInput() {
 	c.socket.RecordPartialInput(len(unparsed) > 0 && !c.isQueueFull)
 	// The job aliases the input until it is dispatched.
 	c.dispatchJob()
-	if len(unparsed) < len(input.data) && c.transaction == nil {
+	if len(unparsed) < len(input) && c.transaction == nil {
 		c.inputMemory.RestartTimeout()
 	}
-	if len(unparsed) == 0 || c.inputErr != nil {
-		c.releaseInput()
-	} else {
+	// The arguments would keep a grown buffer alive.
+	if cap(*pooled) <= maxPooledElements && c.input.GetBufferBytes() <= inputBufferBytes {
+		argumentsPool.Put(pooled)
+	}
+	if c.inputErr == nil {
 		c.retainInput(unparsed)
+	}
+	if c.isInputFull = false; c.inputErr != nil {
+		c.releaseInput()
 	}
 	c.accountInput()
 }
@@ -202,45 +202,40 @@ func (c *connection) parseInput() {
 func (c *connection) WaitForSpace() error {
 	for c.isQueueFull && c.inputErr == nil {
 		c.isQueueFull, c.inputErr = false, c.queue.waitForSpace(c.ctx, c.server.env.Clock.Now().Sub(c.socket.GetArrivalTime()))
-		if c.input != nil {
+		if len(c.input.Data) > 0 {
 			c.parseInput()
 		}
 	}
 	return c.inputErr
 }
 
-// retainInput moves an incomplete command to the start of a buffer that has space for more.
+// retainInput keeps the commands that are incomplete or have to wait, with space for more.
 func (c *connection) retainInput(unparsed []byte) {
-	data := c.input.data
-	switch {
-	case len(unparsed) == cap(data):
-		bufferBytes := min(2*len(data), maxCommandBytes+inputBufferBytes)
-		err := c.reserveInput(bufferBytes)
-		if err == nil {
-			c.input.data = append(make([]byte, 0, bufferBytes), data...)
-			return
-		}
-		reason := "input_memory"
-		if !errors.Is(err, memory.ErrInputMemory) {
-			reason = "unauthenticated"
-		}
-		c.failInput(reason, err)
-		c.dispatchJob()
-	case len(unparsed) < len(data):
-		c.input.data = data[:copy(data, unparsed)]
+	if c.input.Data = unparsed; len(unparsed) < max(inputBufferBytes, c.input.GetBufferBytes()) {
+		c.input.Release()
+		return
+	}
+	bufferBytes := min(2*len(unparsed), maxCommandBytes+inputBufferBytes)
+	if err := c.reserveInput(bufferBytes); err != nil {
+		c.refuseInput(err)
+	} else {
+		c.input.Grow(bufferBytes)
 	}
 }
 
+func (c *connection) refuseInput(err error) {
+	reason := "input_memory"
+	if !errors.Is(err, memory.ErrInputMemory) {
+		reason = "unauthenticated"
+	}
+	c.failInput(reason, err)
+	c.dispatchJob()
+	c.releaseInput()
+}
+
 func (c *connection) releaseInput() {
-	input := c.input
-	if input == nil {
-		return
-	}
-	c.input = nil
-	if cap(input.data) == inputBufferBytes && cap(input.arguments) <= maxPooledElements {
-		input.data = input.data[:0]
-		inputPool.Put(input)
-	}
+	c.input.Data = nil
+	c.input.Release()
 }
 
 func (c *connection) failInput(reason string, err error) {
@@ -298,14 +293,16 @@ func (c *connection) dispatchJob() {
 	if j.shedKeyCount > 0 {
 		c.server.metrics.shedKeys.Add(float64(j.shedKeyCount))
 	}
-	if 2*len(j.writes) > len(j.commands) && len(c.input.data) == cap(c.input.data) {
+	if 2*len(j.writes) > len(j.commands) && c.isInputFull {
 		c.socket.LimitUnreadInput()
 	}
 	c.nextSequence += uint64(len(j.commands))
 	j.acquireStorage()
 	isFirst := !c.queue.isDraining.Load()
+	j.Batch.Arena.MayDeferValues = len(j.commands) > 1 && !j.isTransaction
 	j.Batch.Arena.MayBorrowValues = isFirst && c.socket.CanWriteParts()
 	isComplete := c.server.service.ReadResident(&j.Read) || c.server.service.ShedMisses(&c.turn, &j.Read)
+	j.Batch.Arena.MayDeferValues = false
 	if c.refreshError != "" && len(j.Batch.Items)+len(j.writes) > 0 {
 		c.server.recordNotifiedCommand(j.StartedAt)
 	}

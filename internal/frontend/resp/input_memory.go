@@ -8,18 +8,21 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 )
 
-// reserveInput charges an input buffer of bufferBytes and the open transaction, apart from inputBufferBytes of each.
+// reserveInput charges the input buffers, of which that of commands has bufferBytes, and the open transaction beyond
+// inputBufferBytes.
 func (c *connection) reserveInput(bufferBytes int) error {
-	byteCount := max(0, bufferBytes-inputBufferBytes)
+	byteCount, tryResize := bufferBytes+c.socket.GetBufferBytes(), c.inputMemory.TryHoldBuffers
+	transactionBytes := 0
 	if c.transaction != nil {
-		byteCount += max(0, c.transaction.memoryBytes-inputBufferBytes)
+		transactionBytes = max(0, c.transaction.memoryBytes-inputBufferBytes)
 	}
-	if byteCount > 0 {
+	if bufferBytes > inputBufferBytes || transactionBytes > 0 {
 		if err := c.principal.CheckAnyPath(); err != nil {
 			return err
 		}
+		tryResize = c.inputMemory.TryResize
 	}
-	if !c.inputMemory.TryResize(byteCount) {
+	if !tryResize(byteCount + transactionBytes) {
 		return memory.ErrInputMemory
 	}
 	return nil
@@ -27,14 +30,13 @@ func (c *connection) reserveInput(bufferBytes int) error {
 
 // accountInput follows the parsing of input. A transaction that has failed, or that does not fit, is emptied.
 func (c *connection) accountInput() {
-	bufferBytes := 0
-	if c.input != nil {
-		bufferBytes = cap(c.input.data)
-	}
-	err := c.reserveInput(bufferBytes)
+	err := c.reserveInput(c.input.GetBufferBytes())
 	if t := c.transaction; t != nil && t.memoryBytes > 0 && cmp.Or(t.failure, err) != nil {
 		*t = transaction{failure: cmp.Or(t.failure, err)}
-		c.inputMemory.Resize(bufferBytes - inputBufferBytes)
+		err = c.reserveInput(c.input.GetBufferBytes())
+	}
+	if err != nil && c.inputErr == nil {
+		c.refuseInput(err)
 	}
 }
 

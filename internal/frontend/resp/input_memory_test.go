@@ -73,6 +73,42 @@ func TestLargeInputTimesOutOnlyUnderPressure(t *testing.T) {
 	})
 }
 
+func TestIncompleteCommandIsChargedOnlyIfItKeepsItsBuffer(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
+		command := encodeCommand("SET", "price:a", strings.Repeat("v", 10_000))
+		c.sendRaw(command[:100])
+		synctest.Wait()
+		require.Zero(t, f.env.InputMemory.GetUsedBytes())
+
+		others := useInputMemory(f, memory.MaxInputBytes)
+		c.sendRaw(command[100:9000])
+		synctest.Wait()
+		require.Equal(t, memory.MaxInputBytes+inputBufferBytes, f.env.InputMemory.GetUsedBytes())
+		c.sendRaw(command[9000:])
+		require.Equal(t, []string{"OK"}, c.readReplies(1))
+
+		others.Resize(memory.MaxInputBytes + memory.MaxInputBytes/4)
+		require.Equal(t, "OK", c.runCommand("SET price:a 1"))
+		c.sendRaw(command[:9000])
+		require.Regexp(t, "^-ERR overloaded", c.readReplies(1)[0])
+		c.requireClosed()
+	})
+}
+
+func TestPipelineUnderPressureReadsEachValueInItsTurn(t *testing.T) {
+	const valueCount = 100
+	f, value := newTCPFixture(t), strings.Repeat("v", 120_000)
+	f.cache.SetRows("rec:a", value)
+	others := memory.Reservation{Budget: &f.env.ReplyMemory}
+	others.Resize(memory.MaxReplyBytes - 1<<20)
+	c := f.dialClient()
+	c.sendCommands(slices.Repeat([]string{"GET rec:a"}, valueCount)...)
+	for i := range valueCount {
+		reply := c.readReplies(1)[0]
+		require.True(t, reply == value, "reply %d: %.80s", i, reply)
+	}
+}
+
 func TestEchoIsLimited(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
 		value := strings.Repeat("v", keyspace.MaxValueBytes)

@@ -65,6 +65,8 @@ type job struct {
 	firstSequence uint64
 	// encodedCount is the number of commands whose replies are made.
 	encodedCount int
+	// discardedCount of them have passed discardEncodedValues.
+	discardedCount int
 	// isTransaction says that the commands are the reads of one EXEC, after their kindSnapshot.
 	isTransaction bool
 	// shedKeyCount is the number of keys that literals refuse for overload.
@@ -100,12 +102,16 @@ func (j *job) acquireStorage() {
 	*j.pooledStorage = nil
 }
 
-func (j *job) release() {
+func (j *job) releaseStorage() {
 	if j.pooledStorage != nil && cap(j.Batch.Arena.Storage) <= maxPooledBytes {
 		*j.pooledStorage = j.Batch.Arena.Storage
 		storagePool.Put(j.pooledStorage)
 	}
 	j.pooledStorage, j.Batch.Arena.Storage = nil, nil
+}
+
+func (j *job) release() {
+	j.releaseStorage()
 	j.Reset()
 	if max(cap(j.commands), cap(j.Batch.Items)) > maxPooledElements ||
 		max(cap(j.keyStorage), cap(j.literals)) > maxPooledBytes {
@@ -113,7 +119,7 @@ func (j *job) release() {
 	}
 	clear(j.writes)
 	j.commands, j.literals, j.writes = j.commands[:0], j.literals[:0], j.writes[:0]
-	j.keyStorage = j.keyStorage[:0]
+	j.keyStorage, j.discardedCount = j.keyStorage[:0], 0
 	j.encodedCount, j.shedKeyCount, j.valueBytes, j.sizeCheck.isValid, j.isTransaction = 0, 0, 0, false, false
 	jobPool.Put(j)
 }
@@ -178,7 +184,19 @@ func (j *job) discardAnswers() {
 	for i := range j.Batch.Items {
 		j.Batch.Items[i].Answer = lookup.Answer{}
 	}
-	j.Batch.Arena.Storage = nil
+	j.releaseStorage()
+	j.Batch.Arena.HasDeferredValues, j.sizeCheck.isValid = false, false
+}
+
+// discardEncodedValues frees the values that repeats have given to the commands whose replies are made.
+func (j *job) discardEncodedValues() {
+	for ; j.discardedCount < j.encodedCount && !j.isTransaction; j.discardedCount++ {
+		if c := &j.commands[j.discardedCount]; c.kind.isRead() {
+			for i := c.start; i < c.end; i++ {
+				j.Batch.Items[i].Value = nil
+			}
+		}
+	}
 }
 
 // sharesSizeLimit reports whether a refusal may be due to the values of other commands of j.
@@ -186,7 +204,7 @@ func (j *job) sharesSizeLimit() bool {
 	if !j.sizeCheck.isValid {
 		j.sizeCheck.isValid, j.sizeCheck.isOversized = true, len(j.commands) > 1 && isOversized(&j.Batch)
 	}
-	return j.sizeCheck.isOversized
+	return j.sizeCheck.isOversized || j.Batch.Arena.HasDeferredValues
 }
 
 // isOversized reports whether batch may have reached keyspace.MaxReadBytes. One view row can be as

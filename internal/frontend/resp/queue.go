@@ -169,12 +169,13 @@ func (c *connection) readPending(j *job) {
 }
 
 // accountValues takes over the reservation of the values of j, or discards them if the queue or the
-// process holds too many already. A job whose replies have begun finds the queue empty.
+// process holds too many already.
 func (q *queue) accountValues(j *job) {
-	valueBytes := countValueBytes(&j.Batch)
+	valueBytes := max(countValueBytes(&j.Batch), j.Batch.Arena.GetAllocatedBytes())
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.valueBytes >= maxQueuedValueBytes || q.valueBytes > memory.UnchargedBytes && q.memory.Budget.IsUnderPressure() {
+	if j.Batch.Arena.HasDeferredValues || q.valueBytes >= maxQueuedValueBytes ||
+		q.valueBytes > memory.UnchargedBytes && q.memory.Budget.IsUnderPressure() {
 		j.discardAnswers()
 	} else {
 		j.valueBytes = valueBytes

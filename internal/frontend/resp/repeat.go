@@ -57,6 +57,16 @@ type repeater struct {
 // repeatReads serves the first command of jobs, and with it the following ones that need a repeat.
 func (r *repeater) repeatReads(c *connection, jobs []*job) {
 	head := jobs[0]
+	if c.server.env.ReplyMemory.IsUnderPressure() {
+		// A client that does not read then holds no values, and one that does is not refused for those of its pipeline.
+		r.Batch.Reset()
+		r.Batch.Arena.Storage, r.isOneByOne = nil, true
+		head.discardEncodedValues()
+		if c.socket.WaitUntilWritable() != nil {
+			c.cancel()
+			return
+		}
+	}
 	r.Begin(&head.Read)
 	r.commands = r.commands[:0]
 	r.collectKeys(jobs, slices.Clone(c.writer.floors), c.server.env.Clock.Now().Add(ageRepeatSlack))

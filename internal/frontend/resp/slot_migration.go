@@ -125,7 +125,7 @@ func (c *connection) watchSlotMigration() {
 // receiveCommands is delivery.Conn.Receive, with a notification between two commands at each slot migration.
 func (c *connection) receiveCommands() error {
 	for {
-		err := c.socket.Receive(c)
+		err := c.socket.Receive(c, &c.server.env.InputMemory.Turns)
 		if c.slotMigration == nil || c.stopSlotMigration() || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}

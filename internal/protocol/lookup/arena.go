@@ -32,7 +32,12 @@ type Arena struct {
 	MaxValueBytes int
 	// AdmittedBytes of values are not refused for a full Budget, because they replace memory that it has admitted.
 	AdmittedBytes int
-	valueBytes    int
+	// MayDeferValues refuses values beyond memory.UnchargedBytes while the Budget is under pressure, and then sets
+	// HasDeferredValues. The owner reads their keys again.
+	MayDeferValues, HasDeferredValues bool
+	valueBytes                        int
+	// allocatedBytes is the size of the arrays that CopyBytes has allocated since Reset. Their unused ends are charged too.
+	allocatedBytes int
 	// hasLargeValues says that valueBytes has exceeded memory.UnchargedBytes since Reset.
 	hasLargeValues bool
 	borrowedValues
@@ -45,6 +50,7 @@ func (a *Arena) Reset() {
 	}
 	a.ReleaseValues()
 	a.Storage, a.Memory, a.MaxValueBytes, a.hasLargeValues = a.Storage[:0], memory.Reservation{}, 0, false
+	a.allocatedBytes, a.MayDeferValues, a.HasDeferredValues = 0, false, false
 }
 
 // CopyBytes returns a copy of data that is valid until Reset.
@@ -52,6 +58,7 @@ func (a *Arena) CopyBytes(data []byte) []byte {
 	if len(data) > cap(a.Storage)-len(a.Storage) {
 		// Earlier copies keep the previous array alive, so it need not be moved.
 		a.Storage = make([]byte, 0, max(len(data), min(2*cap(a.Storage), maxStorageGrowth), minStorageBytes))
+		a.allocatedBytes += cap(a.Storage)
 	}
 	start := len(a.Storage)
 	a.Storage = append(a.Storage, data...)
@@ -72,8 +79,11 @@ func (a *Arena) ReserveValue(answer *Answer, byteCount int) bool {
 func (a *Arena) reserveLargeValue(answer *Answer, byteCount int) bool {
 	a.hasLargeValues = true
 	// Rounding up lets most values leave the shared counter alone.
-	switch roundedBytes := a.valueBytes | (memory.UnchargedBytes - 1); {
+	switch roundedBytes := max(a.valueBytes, a.allocatedBytes) | (memory.UnchargedBytes - 1); {
 	case a.valueBytes > cmp.Or(a.MaxValueBytes, keyspace.MaxReadBytes):
+		answer.RefuseWithCode(CodeTooLarge, TooLargeReason)
+	case a.MayDeferValues && a.Memory.Budget.IsUnderPressure():
+		a.HasDeferredValues = true
 		answer.RefuseWithCode(CodeTooLarge, TooLargeReason)
 	case a.valueBytes <= a.AdmittedBytes:
 		a.Memory.Resize(roundedBytes)
@@ -89,6 +99,9 @@ func (a *Arena) reserveLargeValue(answer *Answer, byteCount int) bool {
 
 // GetValueBytes returns the sum that ReserveValue has accepted.
 func (a *Arena) GetValueBytes() int { return a.valueBytes }
+
+// GetAllocatedBytes returns the memory that the copies since Reset have added to the first Storage.
+func (a *Arena) GetAllocatedBytes() int { return a.allocatedBytes }
 
 // ReleaseValues undoes every ReserveValue. Reset includes it.
 func (a *Arena) ReleaseValues() {

@@ -1,7 +1,7 @@
 package memory
 
 const (
-	// overflowDivisor gives the part of a Budget's size by which small blocked writes can exceed it.
+	// overflowDivisor is the part of a budget by which small blocked writes, or input buffers, can exceed it.
 	overflowDivisor = 4
 	// A write of minAdmittedBytes holds a read that the Budget has admitted, so it needs no other limit.
 	minAdmittedBytes = 2 * UnchargedBytes

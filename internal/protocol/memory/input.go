@@ -22,7 +22,11 @@ var ErrInputMemory = errors.New("overloaded: the large requests of all clients e
 
 // InputBudget counts the large requests of all client protocols, from their first bytes until they are served.
 // Its zero value is ready for use.
-type InputBudget struct{ usedBytes, maxBytes atomic.Int64 }
+type InputBudget struct {
+	usedBytes, maxBytes atomic.Int64
+	// Turns bounds the input buffers that are in use and not charged.
+	Turns Turns
+}
 
 // SetMaxBytes replaces MaxInputBytes as the size of b.
 func (b *InputBudget) SetMaxBytes(maxBytes int) { b.maxBytes.Store(int64(maxBytes)) }
@@ -43,10 +47,17 @@ type InputReservation struct {
 }
 
 // TryResize is Resize for memory that is not allocated yet. It fails if the growth would exceed the Budget.
-func (r *InputReservation) TryResize(byteCount int) bool {
+func (r *InputReservation) TryResize(byteCount int) bool { return r.tryResize(byteCount, 0) }
+
+// TryHoldBuffers is TryResize for the input buffers that a connection keeps between its turns. They can exceed the
+// Budget by a quarter, so that large requests get no small one refused.
+func (r *InputReservation) TryHoldBuffers(byteCount int) bool { return r.tryResize(byteCount, 1) }
+
+func (r *InputReservation) tryResize(byteCount, overflowShare int) bool {
 	previousBytes := r.chargedBytes
 	r.Resize(byteCount)
-	if r.chargedBytes > previousBytes && r.Budget.GetUsedBytes() > r.Budget.GetMaxBytes() {
+	if r.chargedBytes > previousBytes &&
+		r.Budget.GetUsedBytes() > r.Budget.GetMaxBytes()/overflowDivisor*overflowShare+r.Budget.GetMaxBytes() {
 		r.Resize(previousBytes)
 		return false
 	}

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -184,6 +186,19 @@ func (c *Conn) writeSocket(data []byte) (totalCount int, err error) {
 			return totalCount, err
 		}
 	}
+}
+
+// WaitUntilWritable returns once the socket has space for more output, or resets the connection after stallTimeout.
+func (c *Conn) WaitUntilWritable() error {
+	if c.socket == nil {
+		return nil
+	}
+	_ = c.SetWriteDeadline(time.Now().Add(stallTimeout))
+	err := c.raw.Write(func(fd uintptr) (isDone bool) { return hasEvents(fd, unix.POLLOUT) })
+	if _ = c.SetWriteDeadline(time.Time{}); errors.Is(err, os.ErrDeadlineExceeded) {
+		c.dropConnection(DropUnreadReply)
+	}
+	return err
 }
 
 func (c *Conn) writeUntilDeadline(data []byte) (int, error) {

@@ -197,7 +197,7 @@ func TestReceiveFindsEndThatArrivedWithData(t *testing.T) {
 	time.Sleep(20 * time.Millisecond)
 	p.startSweeps()
 	receiver := &collectingReceiver{data: make([]byte, 0, 100)}
-	require.ErrorIs(t, p.server.Receive(receiver), io.EOF)
+	require.ErrorIs(t, p.server.Receive(receiver, nil), io.EOF)
 	require.Equal(t, "last", string(receiver.data))
 }
 

@@ -44,22 +44,22 @@ func (e *encryption) writeEncrypted(plaintext []byte, write func([]byte) (int, e
 // decryptingReceiver takes ciphertext and passes its plaintext on.
 type decryptingReceiver struct {
 	Receiver
-	session    *tlsconn.Conn
-	ciphertext *[]byte
+	session *tlsconn.Conn
 }
 
-func (r *decryptingReceiver) AcquireBuffer() []byte {
-	r.ciphertext = ciphertextPool.Get().(*[]byte)
-	return (*r.ciphertext)[:ReadBufferBytes]
-}
+func (r *decryptingReceiver) AcquireBuffer() []byte { return r.session.AcquireSpace() }
 
 func (r *decryptingReceiver) ConsumeInput(byteCount int, queueingDelay time.Duration) (bool, error) {
-	r.session.Feed((*r.ciphertext)[:byteCount])
-	isFull, err := r.consumeRecords(queueingDelay)
-	r.session.Feed(nil)
-	ciphertextPool.Put(r.ciphertext)
-	r.ciphertext = nil
-	return isFull, err
+	r.session.Feed(byteCount)
+	return r.consumeRecords(queueingDelay)
+}
+
+// GetBufferBytes returns the size of the input buffer that the encryption holds, or zero. Only the reader may call it.
+func (c *Conn) GetBufferBytes() int {
+	if c.encryption == nil {
+		return 0
+	}
+	return c.encryption.session.GetBufferBytes()
 }
 
 func (r *decryptingReceiver) consumeRecords(queueingDelay time.Duration) (bool, error) {

@@ -90,6 +90,6 @@ func TestReceiveDecrypts(t *testing.T) {
 		assert.NoError(t, client.CloseWrite())
 	}()
 	receiver := &collectingReceiver{data: make([]byte, 0, len(expected)+1)}
-	require.ErrorIs(t, p.server.Receive(receiver), io.EOF)
+	require.ErrorIs(t, p.server.Receive(receiver, nil), io.EOF)
 	require.True(t, bytes.Equal(expected, receiver.data))
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -137,43 +138,66 @@ func (c *Conn) HasPeerClosed() bool {
 	if c.raw == nil || c.hasInputEnded.Load() {
 		return c.hasInputEnded.Load() || c.isAborted.Load()
 	}
-	descriptors := []unix.PollFd{{Events: endEvents}}
-	pollErr := error(unix.EINTR)
-	err := c.raw.Control(func(fd uintptr) {
-		for descriptors[0].Fd = int32(fd); errors.Is(pollErr, unix.EINTR); {
-			_, pollErr = unix.Poll(descriptors, 0)
+	var hasEnded bool
+	err := c.raw.Control(func(fd uintptr) { hasEnded = hasEvents(fd, endEvents) })
+	return err != nil || hasEnded || c.isAborted.Load()
+}
+
+// hasEvents polls fd without waiting. An error counts as an event.
+func hasEvents(fd uintptr, events int16) bool {
+	for descriptors := []unix.PollFd{{Fd: int32(fd), Events: events}}; ; {
+		if _, err := unix.Poll(descriptors, 0); !errors.Is(err, unix.EINTR) {
+			return err != nil || descriptors[0].Revents != 0
 		}
-	})
-	return err != nil || pollErr != nil || descriptors[0].Revents != 0 || c.isAborted.Load()
+	}
 }
 
 // StopObservingInput is for a protocol that never calls GetArrivalTime or Receive.
 func (c *Conn) StopObservingInput() { c.isUnobserved.Store(true) }
 
-// DetachInput returns c for package wire, which dates its input itself. Writes still pass through c.
+// DetachInput returns c for package wire, which dates its input itself. Large and blocking writes still pass through c.
 func (c *Conn) DetachInput() net.Conn {
 	c.StopObservingInput()
-	return detachedConn{c}
+	direct, _ := c.Conn.(wire.TryWriter)
+	timer, _ := c.Conn.(wire.ArrivalTimer)
+	return &detachedConn{Conn: c, input: c.Conn, direct: direct, timer: timer}
 }
 
-type detachedConn struct{ *Conn }
+// maxDirectWriteBytes is the largest write that bypasses Conn. Such writes hardly add to the rate that unsentLimit follows.
+const maxDirectWriteBytes = 16 << 10
 
-func (c detachedConn) Read(buffer []byte) (int, error) { return c.Conn.Conn.Read(buffer) }
+// detachedConn copies what a short call needs, so that Conn can stay out of the processor's cache.
+type detachedConn struct {
+	*Conn
+	input  net.Conn
+	direct wire.TryWriter
+	timer  wire.ArrivalTimer
+}
+
+func (c *detachedConn) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }
+
+// ReceiveInput implements wire.EventSocket.
+func (c *detachedConn) ReceiveInput(receiver wire.Receiver, turns *memory.Turns) error {
+	return wire.ReceiveInput(c.input, receiver, turns)
+}
 
 // TryWrite implements wire.TryWriter.
-func (c detachedConn) TryWrite(data []byte) (int, error) {
-	if c.socket == nil {
+func (c *detachedConn) TryWrite(data []byte) (int, error) {
+	switch {
+	case c.direct != nil && len(data) <= maxDirectWriteBytes:
+		return c.direct.TryWrite(data)
+	case c.socket == nil:
 		return 0, nil
 	}
 	return c.Conn.TryWrite(data)
 }
 
 // GetArrivalTime implements wire.ArrivalTimer.
-func (c detachedConn) GetArrivalTime() time.Time {
-	if timer, hasTimestamps := c.Conn.Conn.(wire.ArrivalTimer); hasTimestamps {
-		return timer.GetArrivalTime()
+func (c *detachedConn) GetArrivalTime() time.Time {
+	if c.timer == nil {
+		return time.Time{}
 	}
-	return time.Time{}
+	return c.timer.GetArrivalTime()
 }
 
 // LimitUnreadInput makes a long pipeline of writes wait in its client, where their deadlines do not run.

@@ -54,7 +54,7 @@ func TestReceiveLosesNoEvent(t *testing.T) {
 	for range 8 {
 		p, result := newConnPair(t), make(chan error, 1)
 		p.startSweeps()
-		go func() { result <- p.server.Receive(&echoReceiver{conn: p.server, buffer: make([]byte, 64)}) }()
+		go func() { result <- p.server.Receive(&echoReceiver{conn: p.server, buffer: make([]byte, 64)}, nil) }()
 		clients.Go(func() {
 			for range 500 {
 				if !p.assertEcho(t, 1+mathrand.IntN(150)) {

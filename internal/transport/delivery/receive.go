@@ -2,6 +2,8 @@ package delivery
 
 import (
 	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 )
 
 // Receiver consumes the input of a Conn. Only WaitForSpace may block. An error from any method ends Receive.
@@ -34,8 +36,12 @@ func (t *turn) readInput(receiver Receiver, read func([]byte) (int, error)) (isI
 }
 
 // Receive passes the plaintext input to receiver until either fails, and returns that error, or io.EOF.
-// On a TCP socket it holds no buffer while it waits.
-func (c *Conn) Receive(receiver Receiver) error {
+// On a TCP socket it holds no buffer while it waits, and each read with its handling takes one of turns, which may be nil.
+func (c *Conn) Receive(receiver Receiver, turns *memory.Turns) error {
+	if c.socket == nil {
+		// TryWrite can block.
+		turns = nil
+	}
 	var last turn
 	if c.encryption != nil {
 		decrypting := &decryptingReceiver{session: c.encryption.session, Receiver: receiver}
@@ -46,6 +52,8 @@ func (c *Conn) Receive(receiver Receiver) error {
 	// A short read has emptied the socket, and new input wakes one call of RawConn.Read again, so the read
 	// that would only return EAGAIN is omitted. Listener.sweepSockets reports an end that came with the input.
 	serveEvent := func(fd uintptr) (isDone bool) {
+		turns.BeginTurn()
+		defer turns.EndTurn()
 		return !last.readInput(receiver, func(buffer []byte) (int, error) { return c.readSocket(fd, buffer) })
 	}
 	for {

@@ -46,6 +46,7 @@ type Server struct {
 func (s Server) ServeReads(ctx context.Context, conn *wire.Conn, reader lookup.Reader, handleOther func(wire.Call)) {
 	r := &responder{groupKeyLimit: minGroupKeys, connection: &connection{Server: s, conn: conn, reader: reader, replyMemory: conn.GetReplyMemory(), pendingCalls: make(chan *pendingCall)}}
 	r.asyncReader, _ = reader.(lookup.AsyncReader)
+	conn.AddWorkingSet(r, r.connection)
 	defer r.workers.Wait()
 	var cancel context.CancelFunc
 	r.ctx, cancel = context.WithCancel(ctx)
@@ -204,8 +205,8 @@ func (r *responder) flushHeldReplies(now time.Time) {
 	if !r.isHolding {
 		r.holdStartedAt, r.isHolding = now, true
 	} else if !r.isCorked && now.Sub(r.holdStartedAt) >= maxReplyHoldTime {
-		// A failure closes the connection, which the next read reports.
-		r.holdStartedAt, _ = now, r.conn.Flush()
+		r.holdStartedAt = now
+		r.conn.FlushInline()
 	}
 }
 

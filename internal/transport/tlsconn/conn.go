@@ -1,113 +1,111 @@
-// Package tlsconn runs crypto/tls over a socket that stays accessible. A caller can write many records
-// in one system call, or move the ciphertext itself, as package delivery must to expire it.
+// Package tlsconn runs TLS over a socket that stays accessible. A caller can write many records in one system call,
+// or move the ciphertext itself, as package delivery must to expire it.
+//
+// crypto/tls performs every handshake. The records of TLS 1.3 with AES-GCM are then sealed and opened here, in buffers
+// that all connections share. Those of other versions and ciphers stay with crypto/tls (journal/short-read-path.md).
 package tlsconn
 
 import (
-	"context"
 	"crypto/tls"
-	"errors"
-	"fmt"
 	"net"
-	"os"
 	"slices"
 	"sync"
-	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 )
 
 const (
 	// FirstByte starts every TLS connection: the content type of a handshake record.
 	FirstByte = 0x16
-	// HandshakeTimeout bounds a handshake.
-	HandshakeTimeout = 10 * time.Second
 	// maxWriteBytes is the plaintext of one write call.
 	maxWriteBytes = 256 << 10
-	// maxControlBytes bounds the answers to key updates that wait for the next write.
-	maxControlBytes = 4 << 10
+	// maxReadBytes is the ciphertext of one read call.
+	maxReadBytes = 32 << 10
 )
+
+// inputPool has space for one read after an incomplete record.
+var inputPool = memory.NewBufferPool(maxReadBytes + recordHeaderBytes + maxCiphertextBytes)
 
 // Conn is an established TLS connection, for one reader and one writer at a time. Close never blocks,
 // because it sends no close_notify: the protocols on top delimit their own messages.
 type Conn struct {
 	// Conn is the socket. It may be replaced by an equivalent one while Conn is not in use.
 	net.Conn
-	session       *tls.Conn
-	isEstablished bool
-
-	// input is ciphertext that session has yet to read. While isFed, the socket is not read after it.
-	input []byte
-	isFed bool
-
-	// mutex guards the fields below, because a read can produce a record too.
-	mutex        sync.Mutex
-	output       []byte
-	isEncrypting bool
-}
-
-// Accept performs the server's handshake. prefix holds bytes that were already read from socket.
-func Accept(ctx context.Context, socket net.Conn, prefix []byte, config *tls.Config) (*Conn, error) {
-	c := &Conn{Conn: socket, input: slices.Clone(prefix)}
-	c.session = tls.Server(transport{c}, config)
-	return c.establish(ctx)
-}
-
-// Connect performs the client's handshake. The host of address stands in for an empty config.ServerName.
-func Connect(ctx context.Context, socket net.Conn, address string, config *tls.Config) (*Conn, error) {
-	if config.ServerName == "" {
-		config = config.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(address)
-	}
-	c := &Conn{Conn: socket}
-	c.session = tls.Client(transport{c}, config)
-	return c.establish(ctx)
-}
-
-// establish closes the socket if the handshake fails.
-func (c *Conn) establish(ctx context.Context) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
-	defer cancel()
-	if err := c.session.HandshakeContext(ctx); err != nil {
-		_ = c.Close()
-		if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
-			err = fmt.Errorf("the peer does not use TLS, or is at its connection limit: %w", err)
-		}
-		return nil, fmt.Errorf("TLS handshake: %w", err)
-	}
-	c.isEstablished = true
-	return c, nil
+	// input is the ciphertext that has yet to be decrypted.
+	input memory.InputBuffer
+	// session is nil if reader and writer protect the records.
+	session *session
+	reader  recordReader
+	writer  recordWriter
+	state   *tls.ConnectionState
 }
 
 // GetState returns the result of the handshake.
-func (c *Conn) GetState() tls.ConnectionState { return c.session.ConnectionState() }
+func (c *Conn) GetState() tls.ConnectionState { return *c.state }
+
+// AddWorkingSet adds the objects that a read and a write use to set.
+func (c *Conn) AddWorkingSet(set *prefetch.Set) { set.Add(c, c.reader.aead, c.writer.aead) }
 
 // Read reads from the socket and decrypts.
 func (c *Conn) Read(plaintext []byte) (int, error) {
-	c.isFed = false
-	return c.session.Read(plaintext)
+	for {
+		if byteCount, err := c.ReadFed(plaintext); byteCount > 0 || err != nil || len(plaintext) == 0 {
+			return byteCount, err
+		}
+		if err := c.readSocket(plaintext); err != nil {
+			return 0, err
+		}
+	}
 }
 
-// Feed supplies ciphertext that the caller has read from the socket. It is retained until ReadFed returns zero.
-func (c *Conn) Feed(ciphertext []byte) { c.input = ciphertext }
-
-// ReadFed decrypts without reading the socket. It returns zero and nil once it needs more ciphertext.
-func (c *Conn) ReadFed(plaintext []byte) (totalCount int, err error) {
-	c.isFed = true
-	for totalCount < len(plaintext) && err == nil {
-		var byteCount int
-		byteCount, err = c.session.Read(plaintext[totalCount:])
-		totalCount += byteCount
+// readSocket waits with scratch in place of a buffer, unless c holds an incomplete record.
+func (c *Conn) readSocket(scratch []byte) error {
+	var byteCount int
+	var err error
+	if len(c.input.Data) > 0 {
+		byteCount, err = c.Conn.Read(c.AcquireSpace())
+	} else if byteCount, err = c.Conn.Read(scratch[:min(len(scratch), maxReadBytes)]); byteCount > 0 {
+		copy(c.AcquireSpace(), scratch[:byteCount])
 	}
-	if err == os.ErrDeadlineExceeded { //nolint:errorlint // transport.Read returns exactly this value.
-		return totalCount, nil
+	if c.Feed(byteCount); byteCount > 0 {
+		return nil
 	}
-	return totalCount, err
+	return err
 }
 
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+// AcquireSpace returns memory for ciphertext that the caller reads from the socket. The last ReadFed must have
+// returned less than its buffer, and Feed and ReadFed must follow.
+func (c *Conn) AcquireSpace() []byte { return c.input.AcquireSpace(inputPool)[:maxReadBytes] }
+
+// Feed takes the first byteCount bytes, possibly none, of the result of AcquireSpace.
+func (c *Conn) Feed(byteCount int) { c.input.Extend(byteCount) }
+
+// HasInput reports whether c holds input that ReadFed has not returned, which can be an incomplete record.
+func (c *Conn) HasInput() bool {
+	return len(c.input.Data) > 0 || c.session != nil && c.session.hasInput()
+}
+
+// GetBufferBytes returns the size of the input buffer that c holds, or zero.
+func (c *Conn) GetBufferBytes() int { return c.input.GetBufferBytes() }
+
+// ReadFed decrypts without reading the socket. It leaves a part of plaintext unfilled once it needs more ciphertext.
+func (c *Conn) ReadFed(plaintext []byte) (byteCount int, err error) {
+	if c.session != nil {
+		byteCount, err = c.session.readPlaintext(plaintext)
+	} else {
+		byteCount, err = c.readRecords(plaintext)
+	}
+	c.input.Release()
+	return byteCount, err
+}
+
+var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Write encrypts and writes to the socket.
 func (c *Conn) Write(plaintext []byte) (totalCount int, err error) {
-	buffer := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffer)
+	buffer := outputPool.Get().(*[]byte)
+	defer outputPool.Put(buffer)
 	for part := range slices.Chunk(plaintext, maxWriteBytes) {
 		if *buffer, err = c.AppendEncrypted((*buffer)[:0], part); err == nil {
 			_, err = c.Conn.Write(*buffer)
@@ -122,61 +120,20 @@ func (c *Conn) Write(plaintext []byte) (totalCount int, err error) {
 
 // AppendEncrypted appends the records of plaintext. The caller must write them to the socket in order.
 func (c *Conn) AppendEncrypted(ciphertext, plaintext []byte) ([]byte, error) {
-	c.beginRecords(ciphertext)
-	_, err := c.session.Write(plaintext)
-	return c.endRecords(), err
+	if c.session == nil {
+		return c.writer.appendData(ciphertext, plaintext)
+	}
+	c.session.beginRecords(ciphertext)
+	_, err := c.session.tls.Write(plaintext)
+	return c.session.endRecords(), err
 }
 
 // AppendCloseNotify appends the record that ends the output.
 func (c *Conn) AppendCloseNotify(ciphertext []byte) ([]byte, error) {
-	c.beginRecords(ciphertext)
-	err := c.session.CloseWrite()
-	return c.endRecords(), err
-}
-
-func (c *Conn) beginRecords(ciphertext []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.output, c.isEncrypting = append(ciphertext, c.output...), true
-}
-
-func (c *Conn) endRecords() (ciphertext []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	ciphertext, c.output, c.isEncrypting = c.output, nil, false
-	return ciphertext
-}
-
-// transport is the connection that crypto/tls sees.
-type transport struct{ *Conn }
-
-func (t transport) Read(ciphertext []byte) (int, error) {
-	switch {
-	case len(t.input) > 0:
-		byteCount := copy(ciphertext, t.input)
-		if t.input = t.input[byteCount:]; len(t.input) == 0 {
-			t.input = nil
-		}
-		return byteCount, nil
-	case t.isFed:
-		// A timeout is the one error after which crypto/tls keeps a partial record and can continue.
-		return 0, os.ErrDeadlineExceeded
+	if c.session == nil {
+		return c.writer.appendRecord(ciphertext, contentAlert, []byte{alertLevelWarning, alertCloseNotify}), nil
 	}
-	return t.Conn.Conn.Read(ciphertext)
+	c.session.beginRecords(ciphertext)
+	err := c.session.tls.CloseWrite()
+	return c.session.endRecords(), err
 }
-
-func (t transport) Write(ciphertext []byte) (int, error) {
-	if !t.isEstablished {
-		return t.Conn.Conn.Write(ciphertext)
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !t.isEncrypting && len(t.output) > maxControlBytes {
-		return 0, fmt.Errorf("unsent TLS control records exceed the limit of %d bytes", maxControlBytes)
-	}
-	t.output = append(t.output, ciphertext...)
-	return len(ciphertext), nil
-}
-
-// SetWriteDeadline ignores the deadlines that crypto/tls sets around close_notify.
-func (transport) SetWriteDeadline(time.Time) error { return nil }

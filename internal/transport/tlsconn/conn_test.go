@@ -41,8 +41,8 @@ func FuzzFeed(f *testing.F) {
 		}
 		var actual []byte
 		buffer := make([]byte, 1+int(bufferBytes))
-		for fragment := range slices.Chunk(ciphertext, 1+int(fragmentBytes)) {
-			server.Feed(fragment)
+		for fragment := range slices.Chunk(ciphertext, 1+int(fragmentBytes)%(32<<10)) {
+			server.Feed(copy(server.AcquireSpace(), fragment))
 			for byteCount := len(buffer); byteCount == len(buffer) && err == nil; {
 				byteCount, err = server.ReadFed(buffer)
 				actual = append(actual, buffer[:byteCount]...)

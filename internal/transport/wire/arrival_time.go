@@ -1,22 +1,11 @@
 package wire
 
-import (
-	"time"
-
-	"github.com/betterfield/freshpath/internal/transport/tlsconn"
-)
+import "time"
 
 // MeasureInputWait returns how long the end of the latest read has been on this host, or zero if the socket does
 // not say. Only the reader may call it.
 func (c *Conn) MeasureInputWait() time.Duration {
-	socket := c.socket
-	if encrypted, isEncrypted := socket.(*tlsconn.Conn); isEncrypted {
-		socket = encrypted.Conn
-	}
-	if c.arrivals != nil {
-		socket = c.arrivals.Conn
-	}
-	if timer, hasTimestamps := socket.(ArrivalTimer); hasTimestamps {
+	if timer, hasTimestamps := c.transport.(ArrivalTimer); hasTimestamps {
 		if arrivedAt := timer.GetArrivalTime(); !arrivedAt.IsZero() {
 			return max(0, time.Since(arrivedAt))
 		}
@@ -29,7 +18,7 @@ func (c *Conn) MeasureInputWait() time.Duration {
 func (c *Conn) MeasureFrameWait(sendTime time.Duration) time.Duration {
 	wait := c.MeasureInputWait()
 	// The kernel dates only the last frame of a read. The others are dated from an earlier such frame.
-	if c.reader.Buffered() == 0 || c.sendTimeOrigin.IsZero() {
+	if !c.hasBufferedInput() || c.sendTimeOrigin.IsZero() {
 		c.sendTimeOrigin = time.Now().Add(-wait - sendTime)
 	}
 	return max(wait, time.Since(c.sendTimeOrigin)-sendTime)
@@ -38,14 +27,14 @@ func (c *Conn) MeasureFrameWait(sendTime time.Duration) time.Duration {
 // MeasureWait returns the longest time that a part of the call has waited on this host for the reader. The time of its
 // transfer does not count. Only the handler of ServeCalls may call it.
 func (c Call) MeasureWait() time.Duration {
-	e := c.conn.arrivals
+	e := &c.conn.arrivals
 	return max(e.frameWait, time.Since(e.origin)-e.notAfter)
 }
 
 // HasPeerClosed reports whether the end of the caller's stream has arrived, even behind unread input.
 // It is false if the socket does not say.
 func (c Call) HasPeerClosed() bool {
-	socket, reportsClose := c.conn.arrivals.Conn.(interface{ HasPeerClosed() bool })
+	socket, reportsClose := c.conn.transport.(interface{ HasPeerClosed() bool })
 	return reportsClose && socket.HasPeerClosed()
 }
 

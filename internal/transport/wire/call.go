@@ -100,34 +100,51 @@ func ServeCalls(conn *Conn, handle func(Call)) { ServeCallGroups(conn, handle, f
 // payloads stay valid until endGroup returns, which runs before the socket is read again.
 func ServeCallGroups(conn *Conn, handle func(Call), endGroup func()) {
 	defer conn.inputMemory.Resize(0)
-	arrivedAt := time.Now()
-	for {
+	server := &callServer{conn: conn, handle: handle, endGroup: endGroup, arrivedAt: time.Now()}
+	conn.AddWorkingSet(server)
+	_ = conn.receiveGroups(server.serveGroup, func() error {
+		err := conn.finishInlineWrites()
+		if conn.arrivals.hasBacklog {
+			// A connection with endless input would keep its processor from the streams for 10 ms at a time.
+			runtime.Gosched()
+		}
+		return err
+	})
+}
+
+// callServer is the state of ServeCallGroups.
+type callServer struct {
+	conn      *Conn
+	handle    func(Call)
+	endGroup  func()
+	arrivedAt time.Time
+}
+
+func (s *callServer) serveGroup() ReceiveStep {
+	conn, step := s.conn, StepStop
+	for hasFrame := true; hasFrame; hasFrame = conn.inspectFrame() == frameComplete && !conn.hasLargeOutput.Load() {
 		method, id, payload, err := readCallFrame(conn)
 		if err != nil {
-			return
+			step = StepStop
+			break
 		}
-		call := Call{Method: method, Payload: payload, ArrivedAt: arrivedAt, conn: conn, id: id}
+		// The write of a call's reply finds a reset.
+		step = StepWait
+		call := Call{Method: method, Payload: payload, ArrivedAt: s.arrivedAt, conn: conn, id: id}
 		switch {
 		case conn.inputRefusal != nil:
 			call.Fail(conn.inputRefusal)
 		case method == kindSendTime:
-			arrivedAt = conn.arrivals.estimateArrival(time.Duration(id))
+			s.arrivedAt, step = conn.arrivals.estimateArrival(time.Duration(id)), StepRead
 		case method == MethodPing:
 			call.ReplyInline(nil)
 		default:
-			handle(call)
+			s.handle(call)
 		}
-		conn.arrivals.endFrame(conn.reader.Buffered() > 0)
-		isGroupComplete := !conn.hasBufferedFrame()
-		if isGroupComplete {
-			endGroup()
-		}
-		if (isGroupComplete || conn.hasLargeOutput.Load()) && conn.Flush() != nil {
-			return
-		}
-		if isGroupComplete && conn.arrivals.hasBacklog {
-			// A connection with endless input would keep its processor from the streams for 10 ms at a time.
-			runtime.Gosched()
-		}
+		conn.arrivals.endFrame(conn.hasBufferedInput())
 	}
+	if s.endGroup(); !conn.FlushInline() || conn.arrivals.hasBacklog {
+		return StepStop
+	}
+	return step
 }

@@ -33,6 +33,8 @@ type Caller struct {
 	queue          requestQueue
 	latency        sharedLatency
 	deferringUntil atomic.Int64
+	// replies is the memory of dispatchGroup.
+	replies []receivedReply
 	// The fields below are guarded by Conn.mutex, so that starting a call takes one lock.
 	calls     callTable
 	repliedAt time.Duration
@@ -172,7 +174,7 @@ type receivedReply struct {
 
 // readReplies appends one reply and those that arrived with it.
 func (c *Caller) readReplies(replies []receivedReply) ([]receivedReply, error) {
-	for len(replies) == 0 || len(replies) < maxGroupedReplies && c.hasBufferedFrame() {
+	for len(replies) == 0 || len(replies) < maxGroupedReplies && c.inspectFrame() == frameComplete {
 		kind, id, payload, err := readCallFrame(c.Conn)
 		if err != nil {
 			return replies, err
@@ -182,7 +184,7 @@ func (c *Caller) readReplies(replies []receivedReply) ([]receivedReply, error) {
 	return replies, nil
 }
 
-func (c *Caller) takeCallbacks(replies []receivedReply) {
+func (c *Caller) takeCallbacks(replies []receivedReply) (awaitsReplies bool) {
 	now := time.Since(c.origin)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -202,28 +204,37 @@ func (c *Caller) takeCallbacks(replies []receivedReply) {
 	c.unansweredCount -= len(replies)
 	c.latency.store(latency)
 	c.recordFinishedCalls(finishedCount)
+	return c.unansweredCount > 0
 }
 
 func (c *Caller) dispatchReplies() {
-	var replies []receivedReply
-	var err error
-	for err == nil {
-		replies, err = c.readReplies(replies[:0])
-		c.takeCallbacks(replies)
-		for _, reply := range replies {
-			switch {
-			case reply.callback == nil:
-			case reply.kind == kindReply || reply.kind == kindDeferredReply:
-				reply.callback(reply.payload, nil)
-			case reply.kind == kindUnknownMethod:
-				reply.callback(nil, fmt.Errorf("%w: %w", ErrUnknownMethod, RemoteError(reply.payload)))
-			default:
-				reply.callback(nil, RemoteError(reply.payload))
-			}
-		}
-		clear(replies)
-	}
+	c.AddWorkingSet(c)
+	err := c.receiveGroups(c.dispatchGroup, c.GetCloseCause)
 	c.failCalls(fmt.Errorf("connection to %s lost: %w", c.Peer.Name, err))
+}
+
+func (c *Caller) dispatchGroup() ReceiveStep {
+	replies, err := c.readReplies(c.replies[:0])
+	awaitsReplies := c.takeCallbacks(replies)
+	for _, reply := range replies {
+		switch {
+		case reply.callback == nil:
+		case reply.kind == kindReply || reply.kind == kindDeferredReply:
+			reply.callback(reply.payload, nil)
+		case reply.kind == kindUnknownMethod:
+			reply.callback(nil, fmt.Errorf("%w: %w", ErrUnknownMethod, RemoteError(reply.payload)))
+		default:
+			reply.callback(nil, RemoteError(reply.payload))
+		}
+	}
+	clear(replies)
+	switch c.replies = replies; {
+	case err != nil:
+		return StepStop
+	case awaitsReplies:
+		return StepRead
+	}
+	return StepWait
 }
 
 // failCalls runs after the connection has closed, so StartCall adds no further callback.

@@ -6,17 +6,15 @@
 package wire
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
@@ -28,7 +26,6 @@ const (
 	// maxBacklogBytes bounds the unsent output of a connection; Send fails beyond it.
 	maxBacklogBytes  = 64 << 20
 	headerBytes      = 5
-	readBufferBytes  = 32 << 10
 	maxRetainedBytes = 1 << 20
 )
 
@@ -48,36 +45,22 @@ func EncodeBytes(payload []byte) Encoder {
 
 // Conn is a framed connection. One goroutine reads; any number may write.
 type Conn struct {
-	// Peer is the other side's handshake.
-	Peer Hello
-	// Version is the highest version of the service that both ends support.
-	Version ServiceVersion
-
-	// nodeEndpoint is this end's Endpoint if the peer is an authenticated node, on any service but ServiceClient.
-	nodeEndpoint    *Endpoint
-	hasSkippedFrame bool
-
-	socket       net.Conn
-	reader       *bufio.Reader
-	payloadLimit int
-	largePayload []byte
-	// inputMemory covers the current frame. inputRefusal, unless it is nil, is why that was discarded.
-	inputMemory      memory.InputReservation
-	checkInputAccess func() error
-	inputRefusal     error
-	// sendTimeOrigin is when a frame with the sendTime zero would have arrived; see MeasureFrameWait.
-	sendTimeOrigin time.Time
-	// arrivals is set on an accepted connection, and pacer on one that a client has dialed.
-	arrivals *arrivalEstimator
-	pacer    *pacer
-	// transport is the socket below any encryption, or nil if that is no TryWriter.
-	transport TryWriter
+	// The fields up to Peer are those that a read call and its reply use.
+	inputState
+	// transport is the socket below any encryption, and tryWriter the same unless that is no TryWriter.
+	transport net.Conn
+	tryWriter TryWriter
 	encrypted *tlsconn.Conn
-	// ciphertext belongs to the goroutine that has set isFlushing.
-	ciphertext []byte
+	// arrivals is used on an accepted connection, and pacer is set on one that a client has dialed.
+	arrivals arrivalEstimator
+	pacer    *pacer
+	// blockedWrite is the write that FlushInline has left to the reader.
+	blockedWrite directWrite
 
-	mutex         sync.Mutex
-	output, spare []byte
+	mutex sync.Mutex
+	// output is held only while it has frames. outputBuffer takes it back to its pool.
+	output       []byte
+	outputBuffer *[]byte
 	// outputMemory covers output and the writingBytes of the current write call.
 	outputMemory memory.Reservation
 	writingBytes int
@@ -88,96 +71,42 @@ type Conn struct {
 	isFlushing, isFlushRequested bool
 	closeCause                   error
 	corkCount                    int
-
 	// hasLargeOutput says, without the mutex, that output exceeds maxRetainedBytes.
 	hasLargeOutput atomic.Bool
 
+	// Peer is the other side's handshake.
+	Peer Hello
+	// Version is the highest version of the service that both ends support.
+	Version ServiceVersion
+
+	// nodeEndpoint is this end's Endpoint if the peer is an authenticated node, on any service but ServiceClient.
+	nodeEndpoint    *Endpoint
+	hasSkippedFrame bool
+
+	socket net.Conn
+	// closeSocket closes it once, and returns when it is closed.
+	closeSocket      func()
+	largePayload     []byte
+	checkInputAccess func() error
+	// sendTimeOrigin is when a frame with the sendTime zero would have arrived; see MeasureFrameWait.
+	sendTimeOrigin time.Time
+	// flushRequests is nil until the flusher is first needed. The mutex guards it.
 	flushRequests chan struct{}
+	onClosed      func()
 	closed        chan struct{}
 }
 
 func newConn(socket net.Conn) *Conn {
-	var input io.Reader = socket
-	transport, _ := socket.(TryWriter)
-	encrypted, isEncrypted := socket.(*tlsconn.Conn)
-	if isEncrypted {
-		input = recordReader{encrypted}
-		transport, _ = encrypted.Conn.(TryWriter)
+	c := &Conn{socket: socket, transport: socket, closed: make(chan struct{})}
+	c.payloadLimit, c.closeSocket = maxHelloBytes, sync.OnceFunc(func() { _ = socket.Close() })
+	c.workingSet.Add((*[unsafe.Offsetof(c.Peer)]byte)(unsafe.Pointer(c)))
+	if encrypted, isEncrypted := socket.(*tlsconn.Conn); isEncrypted {
+		c.encrypted, c.transport = encrypted, encrypted.Conn
+		encrypted.AddWorkingSet(&c.workingSet)
 	}
-	c := &Conn{
-		transport:     transport,
-		encrypted:     encrypted,
-		socket:        socket,
-		reader:        bufio.NewReaderSize(input, readBufferBytes),
-		payloadLimit:  maxHelloBytes,
-		flushRequests: make(chan struct{}, 1),
-		closed:        make(chan struct{}),
-	}
-	go c.runFlusher()
+	c.tryWriter, _ = c.transport.(TryWriter)
+	c.workingSet.Add(c.transport)
 	return c
-}
-
-// recordReader returns all TLS records that have been received, and not only the first, so that their calls form one group.
-type recordReader struct{ *tlsconn.Conn }
-
-func (r recordReader) Read(plaintext []byte) (int, error) {
-	firstCount, err := r.Conn.Read(plaintext)
-	if err != nil {
-		return firstCount, err
-	}
-	restCount, err := r.ReadFed(plaintext[firstCount:])
-	return firstCount + restCount, err
-}
-
-// ReadFrame returns the next frame. The payload is valid until the next call.
-func (c *Conn) ReadFrame() (Kind, []byte, error) {
-	kind, payload, err := c.readFrame()
-	for kind == kindControl && err == nil {
-		if err = c.receiveControl(payload); err == nil {
-			kind, payload, err = c.readFrame()
-		}
-	}
-	if err != nil {
-		c.CloseWithCause(err)
-		return 0, nil, c.GetCloseCause()
-	}
-	return kind, payload, nil
-}
-
-func (c *Conn) readFrame() (Kind, []byte, error) {
-	c.inputRefusal = nil
-	c.inputMemory.Resize(0)
-	header, err := c.reader.Peek(headerBytes)
-	if err != nil {
-		return 0, nil, err
-	}
-	length, kind := int(binary.LittleEndian.Uint32(header)), Kind(header[4])
-	if length > c.payloadLimit {
-		return 0, nil, fmt.Errorf("frame length=%d exceeds the limit of %d bytes", length, c.payloadLimit)
-	}
-	if headerBytes+length <= readBufferBytes {
-		frame, err := c.reader.Peek(headerBytes + length)
-		if err != nil {
-			return 0, nil, err
-		}
-		_, err = c.reader.Discard(len(frame))
-		return kind, slices.Clip(frame[headerBytes:]), err
-	}
-	if _, err := c.reader.Discard(headerBytes); err != nil {
-		return 0, nil, err
-	}
-	payload, err := c.readLargePayload(length)
-	return kind, payload, err
-}
-
-// hasBufferedFrame reports whether ReadFrame can return without reading the socket.
-func (c *Conn) hasBufferedFrame() bool {
-	if c.reader.Buffered() < headerBytes {
-		return false
-	}
-	header, err := c.reader.Peek(headerBytes)
-	return err == nil && Kind(header[4]) != kindControl &&
-		c.reader.Buffered() >= headerBytes+int(binary.LittleEndian.Uint32(header))
 }
 
 // Send queues a frame and returns at once. Concurrent frames share one write call.
@@ -192,6 +121,10 @@ func (c *Conn) Send(kind Kind, encode Encoder) error {
 func (c *Conn) unlockAndRequestFlush() {
 	needsWakeup := len(c.output) > 0 && !c.isFlushRequested && !c.isFlushing
 	c.isFlushRequested = c.isFlushRequested || needsWakeup
+	if needsWakeup && c.flushRequests == nil {
+		c.flushRequests = make(chan struct{}, 1)
+		go c.runFlusher()
+	}
 	c.mutex.Unlock()
 	if needsWakeup {
 		select {
@@ -228,6 +161,10 @@ func (c *Conn) appendFrameLocked(kind Kind, id CallID, encode Encoder) error {
 	case start > maxBacklogBytes:
 		return ErrBacklogged
 	}
+	if c.output == nil {
+		c.outputBuffer = outputPool.Get().(*[]byte)
+		c.output = (*c.outputBuffer)[:0]
+	}
 	c.output = append(c.output, 0, 0, 0, 0, byte(kind))
 	if id != noCallID {
 		c.output = binary.AppendUvarint(c.output, uint64(id))
@@ -259,31 +196,42 @@ func (c *Conn) Flush() error {
 	c.isFlushing = true
 	for len(c.output) > 0 && c.closeCause == nil {
 		frames := c.takeOutputAndUnlock()
-		c.writeBytes(c.writeSocket, frames)
+		c.writeBytes(c.writeSocket, *frames)
 		c.lockAndEndWrite(frames)
 	}
 	c.isFlushing = false
 	return c.closeCause
 }
 
+// outputPool holds the buffers of frames and of their ciphertext.
+var outputPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func returnOutputBuffer(buffer *[]byte) {
+	if cap(*buffer) <= 2*maxRetainedBytes {
+		outputPool.Put(buffer)
+	}
+}
+
 // takeOutputAndUnlock starts a write. The caller has set isFlushing.
-func (c *Conn) takeOutputAndUnlock() (frames []byte) {
-	frames = c.output
-	c.output, c.spare, c.writingBytes = c.spare[:0], nil, len(frames)
-	c.hasLargeOutput.Store(false)
+func (c *Conn) takeOutputAndUnlock() (frames *[]byte) {
+	if frames = c.outputBuffer; frames == nil {
+		frames = new([]byte)
+	}
+	*frames, c.writingBytes = c.output, len(c.output)
+	c.output, c.outputBuffer = nil, nil
+	if c.hasLargeOutput.Load() {
+		c.hasLargeOutput.Store(false)
+	}
 	c.mutex.Unlock()
 	return frames
 }
 
-func (c *Conn) lockAndEndWrite(frames []byte) {
+func (c *Conn) lockAndEndWrite(frames *[]byte) {
+	returnOutputBuffer(frames)
 	c.mutex.Lock()
 	c.writingBytes = 0
 	if c.closeCause == nil {
 		c.chargeOutputLocked()
-	}
-	// A cache has too many clients to keep a large buffer for each.
-	if cap(frames) <= 2*memory.UnchargedBytes || cap(frames) <= 2*maxRetainedBytes && (c.outputMemory.Budget == nil || c.detectsStalls) {
-		c.spare = frames
 	}
 }
 
@@ -327,9 +275,17 @@ func (c *Conn) CloseWithCause(cause error) {
 		c.outputMemory.Resize(0)
 	}
 	c.mutex.Unlock()
-	if isFirst {
-		close(c.closed)
-		_ = c.socket.Close()
+	if !isFirst {
+		return
+	}
+	if close(c.closed); c.onClosed != nil {
+		c.onClosed()
+	}
+	if c.hasHandlers.Load() {
+		// The socket waits for the reader's handler, which can be the caller or need one of its locks.
+		go c.closeSocket()
+	} else {
+		c.closeSocket()
 	}
 }
 

@@ -35,35 +35,88 @@ func (c *Conn) Uncork() {
 	c.unlockAndTryFlush()
 }
 
+// FlushInline writes the queued frames as far as the socket takes them at once. Only a handler of ServeCalls may call
+// it. The rest is written after the group, and holds back the peer's further calls.
+func (c *Conn) FlushInline() (isComplete bool) {
+	if c.tryWriter == nil {
+		// Such a socket is no EventSocket either, so its reader has no turn and may block.
+		return c.Flush() == nil
+	}
+	c.mutex.Lock()
+	if !c.canWriteDirectlyLocked(maxRetainedBytes) {
+		defer c.mutex.Unlock()
+		return c.closeCause == nil && c.blockedWrite.frames == nil && (len(c.output) == 0 || c.isFlushing)
+	}
+	write := c.unlockAndStartWrite()
+	if len(write.remaining) > 0 {
+		c.blockedWrite = write
+		return false
+	}
+	c.finishDirectWrite(write)
+	return true
+}
+
+// finishInlineWrites follows FlushInline, and can block.
+func (c *Conn) finishInlineWrites() error {
+	if write := c.blockedWrite; write.frames != nil {
+		c.blockedWrite = directWrite{}
+		c.lockAndFinishWrite(write)
+		c.mutex.Unlock()
+	}
+	return c.Flush()
+}
+
+// directWrite is a write that has started with a TryWrite.
+type directWrite struct {
+	// ciphertext is nil without encryption.
+	frames, ciphertext *[]byte
+	remaining          []byte
+}
+
+func (c *Conn) canWriteDirectlyLocked(maxBytes int) bool {
+	return c.tryWriter != nil && !c.isFlushing && c.closeCause == nil && len(c.output) > 0 && len(c.output) <= maxBytes
+}
+
 // unlockAndTryFlush writes on the calling goroutine what the socket takes at once, and leaves the rest to another.
 func (c *Conn) unlockAndTryFlush() {
-	if c.transport == nil || c.isFlushing || c.closeCause != nil || len(c.output) == 0 || len(c.output) > maxDirectWriteBytes {
+	if !c.canWriteDirectlyLocked(maxDirectWriteBytes) {
 		c.unlockAndRequestFlush()
-		return
-	}
-	c.isFlushing = true
-	frames := c.takeOutputAndUnlock()
-	data := frames
-	if c.encrypted != nil {
-		var err error
-		if c.ciphertext, err = c.encrypted.AppendEncrypted(c.ciphertext[:0], frames); err != nil {
-			c.CloseWithCause(err)
-		}
-		data = c.ciphertext
-	}
-	if remaining := c.writeBytes(c.transport.TryWrite, data); len(remaining) > 0 {
-		go c.finishDirectWrite(frames, remaining)
+	} else if write := c.unlockAndStartWrite(); len(write.remaining) > 0 {
+		go c.finishDirectWrite(write)
 	} else {
-		c.finishDirectWrite(frames, nil)
+		c.finishDirectWrite(write)
 	}
 }
 
-func (c *Conn) finishDirectWrite(frames, remaining []byte) {
-	if len(remaining) > 0 {
-		c.writeBytes(c.transport.Write, remaining)
+func (c *Conn) unlockAndStartWrite() (write directWrite) {
+	c.isFlushing = true
+	write.frames = c.takeOutputAndUnlock()
+	data := *write.frames
+	if c.encrypted != nil {
+		var err error
+		write.ciphertext = outputPool.Get().(*[]byte)
+		if data, err = c.encrypted.AppendEncrypted((*write.ciphertext)[:0], data); err != nil {
+			c.CloseWithCause(err)
+		}
+		*write.ciphertext = data
+	}
+	write.remaining = c.writeBytes(c.tryWriter.TryWrite, data)
+	return write
+}
+
+func (c *Conn) finishDirectWrite(write directWrite) {
+	c.lockAndFinishWrite(write)
+	c.unlockAndRequestFlush()
+}
+
+func (c *Conn) lockAndFinishWrite(write directWrite) {
+	if len(write.remaining) > 0 {
+		c.writeBytes(func(data []byte) (int, error) { return c.writeParts(c.transport, data) }, write.remaining)
+	}
+	if write.ciphertext != nil {
+		returnOutputBuffer(write.ciphertext)
 	}
 	c.writtenPartCount.Add(1)
-	c.lockAndEndWrite(frames)
+	c.lockAndEndWrite(write.frames)
 	c.isFlushing = false
-	c.unlockAndRequestFlush()
 }

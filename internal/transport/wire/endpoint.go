@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
@@ -258,10 +259,10 @@ func (e *Endpoint) completeDial(conn *Conn, service Service, announced version.C
 
 // readRefusalLine returns the Redis error with which an acceptor at its connection limit answers, if any.
 func readRefusalLine(conn *Conn) error {
-	if prefix, _ := conn.reader.Peek(len(refusalPrefix)); string(prefix) != refusalPrefix {
+	if prefix, _ := conn.peekInput(len(refusalPrefix)); string(prefix) != refusalPrefix {
 		return nil
 	}
-	line, _ := conn.reader.ReadSlice('\r')
+	line, _ := bufio.NewReader(inputReader{conn}).ReadSlice('\r')
 	return fmt.Errorf("rejected: %.200s", bytes.TrimSpace(line[len(refusalPrefix):]))
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 )
 
-// unchargedPayloadBytes of a frame are free, and are allocated before they arrive.
+// unchargedPayloadBytes of a frame count as an input buffer, and are allocated before they arrive.
 const unchargedPayloadBytes = 2 * readBufferBytes
 
 var errInputTimeout = errors.New("a frame was incomplete for too long while the memory of requests was short")
@@ -30,7 +30,7 @@ func (c *Conn) reserveInput(byteCount int) error {
 	if err := c.checkInputAccess(); err != nil {
 		return err
 	}
-	if !c.inputMemory.TryResize(byteCount - unchargedPayloadBytes) {
+	if !c.inputMemory.TryResize(byteCount) {
 		return memory.ErrInputMemory
 	}
 	return nil
@@ -39,9 +39,12 @@ func (c *Conn) reserveInput(byteCount int) error {
 // readLargePayload grows its buffer with the bytes that arrive, so a false length allocates little. Of a refused
 // frame it returns only enough for a call's ID, and sets inputRefusal.
 func (c *Conn) readLargePayload(length int) ([]byte, error) {
-	input, minGrowth := io.Reader(c.reader), maxRetainedBytes
+	input, minGrowth := io.Reader(inputReader{c}), maxRetainedBytes
 	if c.inputMemory.Budget != nil {
-		input, minGrowth = &YieldingReader{Reader: c.reader}, unchargedPayloadBytes
+		input, minGrowth = &YieldingReader{Reader: input}, unchargedPayloadBytes
+	}
+	if !c.inputMemory.TryHoldBuffers(unchargedPayloadBytes) {
+		return nil, memory.ErrInputMemory
 	}
 	payload := c.largePayload[:0]
 	for len(payload) < length {
@@ -57,7 +60,7 @@ func (c *Conn) readLargePayload(length int) ([]byte, error) {
 			return nil, err
 		}
 	}
-	if cap(payload) <= 2*minGrowth {
+	if c.inputMemory.Budget == nil && cap(payload) <= 2*minGrowth {
 		c.largePayload = payload
 	}
 	return slices.Clip(payload), nil

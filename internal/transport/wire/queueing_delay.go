@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"net"
 	"time"
-
-	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 )
 
 // maxRateErrorDivisor bounds the difference between two clocks' rates, each of which a time daemon can slew by 10%.
@@ -14,12 +12,12 @@ const maxRateErrorDivisor = 4
 // ArrivalTimer is a socket that knows when the last byte that Read returned reached this host. Zero is unknown.
 type ArrivalTimer interface{ GetArrivalTime() time.Time }
 
-// arrivalEstimator is an accepted socket that estimates when each read reached this host. The kernel dates
+// arrivalEstimator estimates when each read of an accepted socket reached this host. The kernel dates
 // only the newest of the segments that it has merged, so a Caller sends its own time before its reads, and
 // the estimator maintains the offset from that to their arrival. Admission depends on that offset, but no promise.
 type arrivalEstimator struct {
-	net.Conn
-	timer  ArrivalTimer
+	timer ArrivalTimer
+	// origin is zero on a dialed connection.
 	origin time.Time
 
 	// The input of the last Read arrived between notBefore and notAfter. emptyAt is when Read last emptied the socket.
@@ -33,20 +31,16 @@ type arrivalEstimator struct {
 	sendTime, offset time.Duration
 }
 
-// newArrivalEstimator also returns the socket to use in place of socket.
-func newArrivalEstimator(socket net.Conn) (*arrivalEstimator, net.Conn) {
-	transport := &socket
-	if encrypted, isEncrypted := socket.(*tlsconn.Conn); isEncrypted {
-		transport = &encrypted.Conn
-	}
-	e := &arrivalEstimator{Conn: *transport, origin: time.Now()}
-	e.timer, _ = e.Conn.(ArrivalTimer)
-	*transport = e
-	return e, socket
+func newArrivalEstimator(socket net.Conn) arrivalEstimator {
+	timer, _ := socket.(ArrivalTimer)
+	return arrivalEstimator{timer: timer, origin: time.Now()}
 }
 
-func (e *arrivalEstimator) Read(data []byte) (int, error) {
-	byteCount, err := e.Conn.Read(data)
+// recordRead follows each Read. isFull says that it has filled its buffer.
+func (e *arrivalEstimator) recordRead(isFull bool) {
+	if e.origin.IsZero() {
+		return
+	}
 	now := time.Now()
 	readAt := now.Sub(e.origin)
 	e.hasEmptied = e.hasEmptied || e.emptyAt != e.notBefore
@@ -58,14 +52,10 @@ func (e *arrivalEstimator) Read(data []byte) (int, error) {
 	}
 	e.readWait = readAt - e.notAfter
 	e.frameWait = max(e.frameWait, e.readWait)
-	if e.hasBacklog = byteCount == len(data); !e.hasBacklog {
+	if e.hasBacklog = isFull; !e.hasBacklog {
 		e.emptyAt = readAt
 	}
-	return byteCount, err
 }
-
-// TryWrite implements TryWriter.
-func (e *arrivalEstimator) TryWrite(data []byte) (int, error) { return TryWrite(e.Conn, data) }
 
 // estimateArrival returns when the reads that were sent at sendTime arrived.
 func (e *arrivalEstimator) estimateArrival(sendTime time.Duration) time.Time {

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,28 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// endlessSocket fills each read while isFull, and otherwise returns one byte.
-type endlessSocket struct {
-	net.Conn
-	isFull bool
-}
-
-func (s *endlessSocket) Read(data []byte) (int, error) {
-	if s.isFull {
-		return len(data), nil
-	}
-	return 1, nil
-}
-
 func TestOnlyABacklogCountsAsQueueingDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		socket, sendTime := &endlessSocket{}, time.Hour
-		estimator, _ := newArrivalEstimator(socket)
+		estimator, sendTime, isFull := newArrivalEstimator(nil), time.Hour, false
 		// receiveReads returns the delay of the last of 100 reads.
 		receiveReads := func(sendInterval, readInterval time.Duration) (delay time.Duration) {
 			for range 100 {
 				time.Sleep(readInterval)
-				_, _ = estimator.Read(make([]byte, 2))
+				estimator.recordRead(isFull)
 				sendTime += sendInterval
 				delay = time.Since(estimator.estimateArrival(sendTime))
 			}
@@ -40,7 +25,7 @@ func TestOnlyABacklogCountsAsQueueingDelay(t *testing.T) {
 		require.Zero(t, receiveReads(11*time.Second, 9*time.Second), "the sender's clock is faster")
 		time.Sleep(8 * time.Second)
 		require.Zero(t, receiveReads(time.Millisecond, time.Millisecond), "the link has become longer")
-		socket.isFull = true
+		isFull = true
 		require.InEpsilon(t, 100*time.Millisecond, receiveReads(time.Millisecond, 2*time.Millisecond), 0.01)
 	})
 }
@@ -55,7 +40,8 @@ func TestKernelDatesInputThatWaitedInTheSocket(t *testing.T) {
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
 	defer func() { _ = accepted.Close() }()
-	estimator, _ := newArrivalEstimator(AccelerateSocket(accepted))
+	socket := AccelerateSocket(accepted)
+	estimator := newArrivalEstimator(socket)
 	if estimator.timer == nil {
 		t.Skip("this build has no receive timestamps")
 	}
@@ -65,7 +51,8 @@ func TestKernelDatesInputThatWaitedInTheSocket(t *testing.T) {
 		_, _ = writer.Write([]byte{0})
 		time.Sleep(wait)
 		readAt := time.Since(estimator.origin)
-		_, err := estimator.Read(make([]byte, 2))
+		_, err := socket.Read(make([]byte, 2))
+		estimator.recordRead(false)
 		return err == nil && estimator.notAfter > estimator.notBefore && readAt-estimator.notAfter >= wait/2
 	}, 10*time.Second, time.Millisecond)
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -28,10 +29,12 @@ func (c *Conn) SetReplyMemory(budget *memory.Budget) {
 	c.outputMemory.Budget, c.detectsStalls = budget, true
 }
 
-// writeSocket writes all of data, in parts that checkStall can count.
-func (c *Conn) writeSocket(data []byte) (totalCount int, err error) {
+func (c *Conn) writeSocket(data []byte) (int, error) { return c.writeParts(c.socket, data) }
+
+// writeParts writes all of data, in parts that checkStall can count.
+func (c *Conn) writeParts(socket io.Writer, data []byte) (totalCount int, err error) {
 	for part := range slices.Chunk(data, progressBytes) {
-		byteCount, err := c.socket.Write(part)
+		byteCount, err := socket.Write(part)
 		if totalCount += byteCount; err != nil {
 			return totalCount, err
 		}

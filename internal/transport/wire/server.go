@@ -118,24 +118,16 @@ func (s *Server) ServeAfterMagicByte(ctx context.Context, socket net.Conn) {
 }
 
 func (s *Server) serveSocket(ctx context.Context, socket net.Conn, isMagicByteRead bool) {
-	arrivals, socket := newArrivalEstimator(AccelerateSocket(socket))
-	conn := newConn(socket)
-	conn.arrivals, conn.outputMemory.Budget = arrivals, s.ReplyMemory
-	defer conn.Close()
+	conn := newConn(AccelerateSocket(socket))
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		select {
-		case <-ctx.Done():
-			conn.Close()
-		case <-conn.closed:
-			cancel()
-		}
-	}()
+	conn.arrivals, conn.outputMemory.Budget, conn.onClosed = newArrivalEstimator(conn.transport), s.ReplyMemory, cancel
+	defer conn.closeSocket()
+	defer conn.Close()
+	context.AfterFunc(ctx, conn.Close)
 	timeout := time.AfterFunc(handshakeTimeout, conn.Close)
 	defer timeout.Stop()
 	if !isMagicByteRead {
-		if first, err := conn.reader.ReadByte(); err != nil || first != MagicByte {
+		if first, err := conn.takeInput(1); err != nil || first[0] != MagicByte {
 			return
 		}
 	}

@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -10,6 +11,9 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 )
 
@@ -23,18 +27,21 @@ type rawSocket struct {
 	*net.TCPConn
 	raw           syscall.RawConn
 	input, output transfer
-	// message receives input with its timestamp. It is nil until GetArrivalTime is called.
-	message *timestampedMessage
+	// receiver and turns are the arguments of ReceiveInput, and serveEvents is handleEvent, bound once.
+	receiver    Receiver
+	turns       *memory.Turns
+	receiveErr  error
+	serveEvents func(descriptor uintptr) (isDone bool)
+	// isDrained says that the last read has left neither input nor the end of the stream in the socket.
+	isDrained, hasTimestamps bool
+	// arrivedAt is the timestamp of the last read, in Unix nanoseconds, or zero.
+	arrivedAt int64
 }
 
-// timestampedMessage is the argument of recvmsg(2) on a socket with SO_TIMESTAMPNS.
-type timestampedMessage struct {
-	header  syscall.Msghdr
-	vector  syscall.Iovec
-	control struct {
-		header    syscall.Cmsghdr
-		arrivedAt syscall.Timespec
-	}
+// controlMessage is ancillary data of recvmsg(2), with space for a timestamp.
+type controlMessage struct {
+	header syscall.Cmsghdr
+	data   syscall.Timespec
 }
 
 // transfer is the state of one direction. attempt is bound once, so that a call allocates nothing.
@@ -63,7 +70,8 @@ func AccelerateSocket(socket net.Conn) net.Conn {
 		return socket
 	}
 	s := &rawSocket{TCPConn: tcp, raw: raw}
-	s.input.attempt, s.output.attempt = s.attemptRead, s.output.attemptWrite
+	s.input.attempt, s.output.attempt, s.serveEvents = s.attemptRead, s.output.attemptWrite, s.handleEvent
+	s.enableOption(unix.IPPROTO_TCP, unix.TCP_INQ)
 	return s
 }
 
@@ -99,47 +107,79 @@ func (t *transfer) run(poll func(func(uintptr) bool) error, data []byte, name st
 	return t.count, err
 }
 
-// GetArrivalTime returns when the kernel received the last segment that Read returned, or zero if it has not said.
-func (s *rawSocket) GetArrivalTime() time.Time {
-	if s.message == nil {
-		s.message = new(timestampedMessage)
-		// Without the option no message has a timestamp, which callers accept.
-		_ = s.raw.Control(func(descriptor uintptr) {
-			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_TIMESTAMPNS, 1)
-		})
-	}
-	if control := &s.message.control; s.message.header.Controllen != 0 && control.header.Type == syscall.SCM_TIMESTAMPNS {
-		return time.Unix(control.arrivedAt.Unix())
-	}
-	return time.Time{}
+// enableOption ignores a failure, because reads work without the ancillary data of the option.
+func (s *rawSocket) enableOption(level, option int) {
+	_ = s.raw.Control(func(descriptor uintptr) { _ = syscall.SetsockoptInt(int(descriptor), level, option, 1) })
 }
 
-// receive skips the file layer that read(2) passes through.
-func (s *rawSocket) receive(descriptor uintptr, data []byte) (count uintptr, errno syscall.Errno) {
-	m := s.message
-	if m == nil {
-		count, _, errno = syscall.RawSyscall6(syscall.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), 0, 0, 0)
-		return count, errno
+// GetArrivalTime returns when the kernel received the last segment that Read returned, or zero if it has not said.
+func (s *rawSocket) GetArrivalTime() time.Time {
+	if !s.hasTimestamps {
+		s.hasTimestamps = true
+		s.enableOption(syscall.SOL_SOCKET, syscall.SO_TIMESTAMPNS)
 	}
-	m.vector = syscall.Iovec{Base: &data[0], Len: uint64(len(data))}
-	m.header = syscall.Msghdr{Iov: &m.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&m.control)), Controllen: uint64(unsafe.Sizeof(m.control))}
-	count, _, errno = syscall.RawSyscall(syscall.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&m.header)), 0)
-	return count, errno
+	if s.arrivedAt == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, s.arrivedAt)
+}
+
+// receive makes one system call that is not interrupted.
+func (s *rawSocket) receive(descriptor uintptr, data []byte) (int, syscall.Errno) {
+	var controls [2]controlMessage
+	vector := syscall.Iovec{Base: &data[0], Len: uint64(len(data))}
+	header := syscall.Msghdr{
+		Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&controls)), Controllen: uint64(unsafe.Sizeof(controls)),
+	}
+	count, errno := uintptr(0), syscall.EINTR
+	for errno == syscall.EINTR {
+		count, _, errno = syscall.RawSyscall(syscall.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&header)), 0)
+	}
+	if errno != 0 {
+		return 0, errno
+	}
+	// The timestamp, if any, precedes the number of unread bytes, which is 1 for the end of the stream.
+	unread := &controls[0]
+	if s.arrivedAt = 0; unread.header.Level == syscall.SOL_SOCKET && unread.header.Type == syscall.SCM_TIMESTAMPNS {
+		s.arrivedAt, unread = unread.data.Nano(), &controls[1]
+	}
+	s.isDrained = unread.header.Level == unix.IPPROTO_TCP && unread.header.Type == unix.TCP_CM_INQ && int32(unread.data.Sec) == 0
+	return int(count), 0
 }
 
 func (s *rawSocket) attemptRead(descriptor uintptr) (isDone bool) {
-	for t := &s.input; ; {
-		count, errno := s.receive(descriptor, t.data)
-		switch errno {
-		case syscall.EINTR:
-		case syscall.EAGAIN:
-			return false
-		case 0:
-			t.count = int(count)
+	s.input.count, s.input.errno = s.receive(descriptor, s.input.data)
+	if s.input.errno == syscall.EAGAIN {
+		s.input.errno = 0
+		return false
+	}
+	return true
+}
+
+// ReceiveInput implements EventSocket. New input wakes one call of RawConn.Read again, which a second call would miss.
+func (s *rawSocket) ReceiveInput(receiver Receiver, turns *memory.Turns) error {
+	s.receiver, s.turns, s.receiveErr = receiver, turns, nil
+	err := s.raw.Read(s.serveEvents)
+	return cmp.Or(err, s.receiveErr)
+}
+
+func (s *rawSocket) handleEvent(descriptor uintptr) (isDone bool) {
+	for {
+		s.turns.BeginTurn()
+		byteCount, errno := s.receive(descriptor, s.receiver.AcquireBuffer())
+		step := s.receiver.ConsumeInput(byteCount)
+		s.turns.EndTurn()
+		switch {
+		case errno == syscall.EAGAIN:
+			return step == StepStop
+		case errno != 0:
+			s.receiveErr = os.NewSyscallError("read", errno)
 			return true
-		default:
-			t.errno = errno
+		case byteCount == 0:
+			s.receiveErr = io.EOF
 			return true
+		case step == StepStop || step == StepWait && s.isDrained:
+			return step == StepStop
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"testing"
@@ -15,7 +14,7 @@ import (
 func TestLargeFrameOfFastClientYieldsProcessor(t *testing.T) {
 	input := bytes.Repeat([]byte("0123456"), 1<<20)
 	for _, refusal := range []error{nil, errors.New("forbidden")} {
-		c := &Conn{reader: bufio.NewReader(bytes.NewReader(append(input, 'z')))}
+		c := newConn(replayedSocket{input: bytes.NewReader(append(input, 'z'))})
 		c.LimitInput(new(memory.InputBudget), func() error { return refusal })
 		var payload []byte
 		var err error
@@ -24,8 +23,8 @@ func TestLargeFrameOfFastClientYieldsProcessor(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, refusal == nil, bytes.Equal(input, payload))
 		require.Greater(t, yieldCount, len(input)/yieldIntervalBytes/2)
-		nextByte, err := c.reader.ReadByte()
+		nextByte, err := c.takeInput(1)
 		require.NoError(t, err)
-		require.EqualValues(t, 'z', nextByte)
+		require.Equal(t, "z", string(nextByte))
 	}
 }
