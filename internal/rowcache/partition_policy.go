@@ -22,6 +22,8 @@ const (
 	minFailedRoundCount = 15
 	// retryRoundCount rounds follow a failed load.
 	retryRoundCount = 25
+	// After maxIdleRoundCount rounds without a miss, a partition that is not complete is no longer measured.
+	maxIdleRoundCount = 300
 	// maxPlannedCount bounds the loads of one round.
 	maxPlannedCount = 256
 
@@ -44,14 +46,13 @@ type partitionUsage struct {
 	startedAt uint64
 	// missCount and missedBytes sum up its missed entries, and decay by half with each measurement.
 	missCount, missedBytes float64
-	// hasNewMiss and wasMissed cover the time since the last round, and that since startedAt.
-	hasNewMiss, wasMissed bool
-	isLoading             bool
+	isLoading              bool
 	// minBytes is its size as far as that is known.
 	minBytes int
 	// score is that of its load or of its last whole measurement.
-	score                   float64
-	passedRound, retryRound int
+	score float64
+	// missedRound is the round that followed its last miss.
+	missedRound, passedRound, retryRound int
 }
 
 // partitionPolicy is guarded by the Store's lock.
@@ -74,7 +75,7 @@ func (d *Dataset) RecordMiss(key, value []byte, mayBeComplete bool) (needsPlan b
 		}
 		if tracked != nil {
 			usage := &tracked.usage
-			usage.missCount, usage.hasNewMiss, usage.wasMissed = usage.missCount+1, true, true
+			usage.missCount, usage.missedRound = usage.missCount+1, d.policy.round+1
 			usage.missedBytes += float64(entryOverheadBytes + len(key) + len(value))
 		}
 	}
@@ -121,7 +122,7 @@ func (d *Dataset) recordInstallation(tracked *trackedPartition, score float64) {
 
 func (d *Dataset) restartMeasurement(tracked *trackedPartition) {
 	usage := &tracked.usage
-	usage.startedAt, usage.wasMissed = d.store.missCount, false
+	usage.startedAt = d.store.missCount
 	usage.missCount, usage.missedBytes = usage.missCount/2, usage.missedBytes/2
 	tracked.readKeys.clearKeys()
 }
@@ -183,20 +184,21 @@ func (d *Dataset) reviewCandidate(tracked *trackedPartition, planned []Partition
 	store, usage := d.store, &tracked.usage
 	entryBytes := max(entryOverheadBytes, usage.missedBytes/max(1, usage.missCount))
 	horizonCount := d.countHorizons(tracked, entryBytes)
-	if !usage.hasNewMiss && horizonCount < 1 {
+	hasNewMiss := usage.missedRound == d.policy.round
+	if !hasNewMiss && horizonCount < 1 {
 		return planned
 	}
 	readBytes := tracked.readKeys.estimateCount() * entryBytes / max(1, horizonCount)
 	idleBytes := store.maxBytes/2 - int(store.GetStatistics().ResidentBytes)
 	maxBytes := max(int(readBytes/minLoadScore), min(int(readBytes/minIdleMemoryScore), idleBytes))
 	maxBytes = min(maxBytes, store.getTableLimit()/2, store.computePartitionRoom(), store.getMaxPartitionBytes())
-	score, hasNewMiss := readBytes/float64(usage.minBytes), usage.hasNewMiss
-	usage.hasNewMiss = false
+	score := readBytes / float64(usage.minBytes)
 	switch {
 	case hasNewMiss && maxBytes >= usage.minBytes && d.policy.round >= usage.retryRound:
 		return append(planned, PartitionInfo{Prefix: tracked.prefix, ByteCount: maxBytes, Score: score})
 	case horizonCount < 1:
-	case !usage.wasMissed || score < minIdleMemoryScore && d.countCandidates() > store.getMaxCandidateCount()/2:
+	case d.policy.round-usage.missedRound > maxIdleRoundCount,
+		score < minIdleMemoryScore && d.countCandidates() > store.getMaxCandidateCount()/2:
 		d.partitions.removePartition(tracked)
 	default:
 		d.restartMeasurement(tracked)
