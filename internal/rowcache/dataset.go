@@ -1,7 +1,7 @@
 package rowcache
 
 import (
-	"hash/maphash"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -47,7 +47,7 @@ type Dataset struct {
 // NewDataset returns an empty Dataset at position zero.
 func NewDataset(store *Store, owner Owner) *Dataset {
 	d := &Dataset{Tracker: freshness.NewTracker(0), store: store, owner: owner}
-	d.partitions.seed = maphash.MakeSeed()
+	d.partitions.seed = rand.Uint64()
 	d.StartGeneration(0)
 	return d
 }

@@ -1,8 +1,8 @@
 package rowcache
 
 import (
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 	"github.com/betterfield/freshpath/internal/rowcache/partition"
 )
@@ -10,55 +10,107 @@ import (
 // MaxLocatedCount is the number of lookups whose cache misses a Locator overlaps.
 const MaxLocatedCount = entrytable.PrefetchCount
 
+// Four prefetches at these distances cover the usual search of an index, and the usual record.
+const slotStride, recordStride = 8, 36
+
 // Locator looks keys up without a lock, in complete partitions and among the entries. It is reusable.
 type Locator struct {
 	table *entrytable.Table
 	keys  [MaxLocatedCount]locatedKey
-	// cursors are those of the keys without rows.
-	cursors [MaxLocatedCount]uint64
+	runs  [MaxLocatedCount]keyRun
+	// cursors are those of the keys without rows. addresses are those of the next prefetch.
+	cursors   [MaxLocatedCount]uint64
+	addresses [MaxLocatedCount]int
 }
 
 type locatedKey struct {
 	hash uint64
 	// rows is nil unless the key's partition is complete.
-	rows        *partition.Rows
-	cursorIndex int
+	rows *partition.Rows
+	// position is the key's index in Locator.runs at first, and then that in Locator.cursors or a result of
+	// partition.Rows.LocateRecord.
+	position int
+}
+
+// keyRun is the partition of some nearby keys, which share its lookup.
+type keyRun struct {
+	id prefixID
+	// itemIndex is that of the first key.
+	itemIndex int
+	tracked   *trackedPartition
+	rows      *partition.Rows
 }
 
 // LocateKeys starts to load the memory of up to MaxLocatedCount items. d is the dataset whose partitions apply. An
 // item can be of any dataset of its Store.
 func (l *Locator) LocateKeys(d *Dataset, items []lookup.Item) {
 	l.table = d.store.Table
-	keys, cursorCount, hasPartitions := l.keys[:len(items)], 0, !d.partitions.isEmpty()
-	// The inputs of a view alternate between partitions.
-	var current, previous *trackedPartition
+	keys, cursors, addresses := l.keys[:len(items)], l.cursors[:0], l.addresses[:0]
+	hasRuns := l.locateRuns(&d.partitions, items)
 	for i := range keys {
-		key := items[i].Key
-		located := locatedKey{hash: entrytable.ComputeHash(key), cursorIndex: cursorCount}
-		if hasPartitions && (current == nil || !current.hasKey(key)) {
-			if current, previous = previous, current; current == nil || !current.hasKey(key) {
-				current = d.partitions.findPartition(keyspace.GetPartitionPrefix(key))
+		key, hash := &keys[i], entrytable.ComputeHash(items[i].Key)
+		if key.hash, key.rows = hash, nil; hasRuns && l.runs[key.position].tracked != nil {
+			run := &l.runs[key.position]
+			run.tracked.readKeys.addKey(hash)
+			key.rows = run.rows
+		}
+		if key.rows != nil {
+			addresses = append(addresses, key.rows.GetSlotAddress(hash))
+		} else {
+			key.position, cursors = len(cursors), append(cursors, hash)
+		}
+	}
+	if len(addresses) > 0 {
+		prefetch.LoadLines(nil, addresses, slotStride)
+		addresses = addresses[:0]
+		for i := range keys {
+			if key := &keys[i]; key.rows != nil {
+				var address int
+				key.position, address = key.rows.LocateRecord(key.hash)
+				addresses = append(addresses, address)
 			}
 		}
-		if current != nil {
-			current.readKeys.addKey(located.hash)
-			located.rows = current.rows.Load()
+		prefetch.LoadLines(nil, addresses, recordStride)
+	}
+	if len(cursors) > 0 {
+		l.table.Locate(cursors)
+	}
+}
+
+// locateRuns gives each item a run, unless there are no partitions. It takes each step for all runs, so that their
+// cache misses overlap.
+func (l *Locator) locateRuns(partitions *partitionDirectory, items []lookup.Item) (hasRuns bool) {
+	buckets, runs := partitions.buckets.Load(), l.runs[:0]
+	if buckets == nil {
+		return false
+	}
+	for i := range items {
+		// The inputs of a view alternate between two partitions.
+		id, position := identifyPrefix(items[i].Key), len(runs)-1
+		if position < 0 || !runs[position].hasKey(id, items, i) {
+			if position--; position < 0 || !runs[position].hasKey(id, items, i) {
+				position, runs = len(runs), runs[:len(runs)+1]
+				runs[position].id, runs[position].itemIndex = id, i
+			}
 		}
-		if keys[i] = located; located.rows != nil {
-			located.rows.PrefetchSlot(located.hash)
-		} else {
-			l.cursors[cursorCount] = located.hash
-			cursorCount++
+		l.keys[i].position = position
+	}
+	for i := range runs {
+		runs[i].tracked = partitions.getBucket(*buckets, runs[i].id).Load()
+	}
+	for i := range runs {
+		run := &runs[i]
+		if run.tracked = run.tracked.searchChain(run.id, items[run.itemIndex].Key); run.tracked != nil {
+			run.rows = run.tracked.rows.Load()
+			prefetch.Load(run.rows)
 		}
 	}
-	if cursorCount > 0 {
-		l.table.Locate(l.cursors[:cursorCount])
-	}
-	for i := 0; cursorCount < len(keys) && i < len(keys); i++ {
-		if rows := keys[i].rows; rows != nil {
-			rows.PrefetchRecord(keys[i].hash)
-		}
-	}
+	return true
+}
+
+func (r *keyRun) hasKey(id prefixID, items []lookup.Item, itemIndex int) bool {
+	return r.id == id && (id.length <= maxShortPrefixBytes ||
+		string(items[itemIndex].Key[:id.length]) == string(items[r.itemIndex].Key[:id.length]))
 }
 
 // GetEntry is entrytable.Table.Get for the located item at itemIndex, and reports whether it has an entry of
@@ -69,8 +121,8 @@ func (l *Locator) GetEntry(
 ) bool {
 	located := &l.keys[itemIndex]
 	if located.rows == nil {
-		return l.table.GetAt(l.cursors[located.cursorIndex], key, entry, copyValue) && entry.Generation == generation
+		return l.table.GetAt(l.cursors[located.position], key, entry, copyValue) && entry.Generation == generation
 	}
 	return needsStamp && l.table.Get(located.hash, key, entry, copyValue) && entry.Generation == generation ||
-		located.rows.Get(located.hash, key, entry, copyValue) && entry.Generation == generation
+		located.rows.Get(located.hash, located.position, key, entry, copyValue) && entry.Generation == generation
 }

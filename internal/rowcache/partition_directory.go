@@ -1,17 +1,21 @@
 package rowcache
 
 import (
-	"hash/maphash"
 	"iter"
 	"sync/atomic"
 
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/rowcache/partition"
 )
 
-const minDirectoryLength = 64
+const (
+	minDirectoryLength = 64
+	maxPrefixBytes     = 256
+)
 
 // trackedPartition is a partition whose reads are measured. It is complete while it has rows.
 type trackedPartition struct {
+	id       prefixID
 	next     atomic.Pointer[trackedPartition]
 	prefix   string
 	rows     atomic.Pointer[partition.Rows]
@@ -24,10 +28,11 @@ func (p *trackedPartition) hasKey(key []byte) bool {
 	return len(key) >= len(p.prefix) && string(key[:len(p.prefix)]) == p.prefix
 }
 
-// partitionDirectory is a chained hash table of partitions. Only findPartition and isEmpty are safe without the Store's
-// lock. They can then miss a partition, whose keys are looked up again under the lock.
+// partitionDirectory is a chained hash table of partitions. A search without the Store's lock can
+// miss a partition, whose keys are looked up again under the lock.
 type partitionDirectory struct {
-	seed maphash.Seed
+	// seed is random, so that a client cannot choose prefixes of one bucket.
+	seed uint64
 	// buckets is nil while count is zero.
 	buckets atomic.Pointer[[]atomic.Pointer[trackedPartition]]
 	count   int
@@ -35,18 +40,31 @@ type partitionDirectory struct {
 
 func (x *partitionDirectory) isEmpty() bool { return x.buckets.Load() == nil }
 
-func (x *partitionDirectory) findPartition(prefix []byte) *trackedPartition {
+// findPartition returns that of key, or nil.
+func (x *partitionDirectory) findPartition(key []byte) *trackedPartition {
 	buckets := x.buckets.Load()
-	if buckets == nil || prefix == nil {
+	if buckets == nil {
 		return nil
 	}
-	found := (*buckets)[maphash.Bytes(x.seed, prefix)&uint64(len(*buckets)-1)].Load()
-	for found != nil && found.prefix != string(prefix) {
-		found = found.next.Load()
-	}
-	return found
+	id := identifyPrefix(key)
+	return x.getBucket(*buckets, id).Load().searchChain(id, key)
 }
 
+// searchChain returns the partition of key from the chain that starts with p, which may be nil.
+func (p *trackedPartition) searchChain(id prefixID, key []byte) *trackedPartition {
+	for p != nil && (p.id != id || id.length > maxShortPrefixBytes && !p.hasKey(key)) {
+		p = p.next.Load()
+	}
+	return p
+}
+
+// isTrackable excludes the prefixes that a prefixID cannot stand for.
+func isTrackable(prefix []byte) bool {
+	return len(prefix) <= maxPrefixBytes && keyspace.IsPartitionPrefix(prefix) &&
+		identifyPrefix(prefix).length == len(prefix)
+}
+
+// addPartition requires a prefix that isTrackable.
 func (x *partitionDirectory) addPartition(prefix string) *trackedPartition {
 	if buckets := x.buckets.Load(); buckets == nil || 2*x.count >= len(*buckets) {
 		length := minDirectoryLength
@@ -59,26 +77,26 @@ func (x *partitionDirectory) addPartition(prefix string) *trackedPartition {
 		}
 		x.buckets.Store(&resized)
 	}
-	added := &trackedPartition{prefix: prefix}
+	added := &trackedPartition{id: identifyPrefix([]byte(prefix)), prefix: prefix}
 	x.linkPartition(*x.buckets.Load(), added)
 	x.count++
 	return added
 }
 
 func (x *partitionDirectory) getBucket(
-	buckets []atomic.Pointer[trackedPartition], prefix string,
+	buckets []atomic.Pointer[trackedPartition], id prefixID,
 ) *atomic.Pointer[trackedPartition] {
-	return &buckets[maphash.String(x.seed, prefix)&uint64(len(buckets)-1)]
+	return &buckets[id.computeHash(x.seed)&uint64(len(buckets)-1)]
 }
 
 func (x *partitionDirectory) linkPartition(buckets []atomic.Pointer[trackedPartition], linked *trackedPartition) {
-	bucket := x.getBucket(buckets, linked.prefix)
+	bucket := x.getBucket(buckets, linked.id)
 	linked.next.Store(bucket.Load())
 	bucket.Store(linked)
 }
 
 func (x *partitionDirectory) removePartition(removed *trackedPartition) {
-	link := x.getBucket(*x.buckets.Load(), removed.prefix)
+	link := x.getBucket(*x.buckets.Load(), removed.id)
 	for link.Load() != removed {
 		link = &link.Load().next
 	}

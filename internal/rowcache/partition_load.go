@@ -33,10 +33,10 @@ func (d *Dataset) BeginPartitionLoad(info PartitionInfo) *PartitionLoad {
 	d.store.Lock()
 	defer d.store.Unlock()
 	maxBytes := min(info.ByteCount, d.store.computePartitionRoom(), d.store.getMaxPartitionBytes())
-	if maxBytes <= 0 || !keyspace.IsPartitionPrefix([]byte(info.Prefix)) {
+	if maxBytes <= 0 || !isTrackable([]byte(info.Prefix)) {
 		return nil
 	}
-	tracked := d.findPartition([]byte(info.Prefix))
+	tracked := d.partitions.findPartition([]byte(info.Prefix))
 	if tracked == nil {
 		tracked = d.trackPartition(info.Prefix)
 	}

@@ -1,11 +1,5 @@
 package rowcache
 
-import (
-	"hash/maphash"
-
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
-)
-
 // A partition is complete while that costs less memory than entries for the keys that are read would. Time is counted
 // in misses of the entry table. A partition's horizon is the number of misses that would fill the table with its
 // entries: a key that is read less often than once in that time is not worth an entry. Its score is the memory of
@@ -37,7 +31,6 @@ const (
 	bytesPerCandidate   = 32 << 10
 	minCandidateCount   = 256
 	missCounterCount    = 1 << 14
-	maxPrefixBytes      = 256
 )
 
 // partitionUsage holds the measurements of one partition.
@@ -68,26 +61,31 @@ type missCounter struct{ fingerprint, count uint16 }
 // the caller can load partitions of d. The caller holds the Store's lock.
 func (d *Dataset) RecordMiss(key, value []byte, mayBeComplete bool) (needsPlan bool) {
 	d.store.missCount++
-	if prefix := keyspace.GetPartitionPrefix(key); mayBeComplete && prefix != nil && len(prefix) <= maxPrefixBytes {
-		tracked := d.partitions.findPartition(prefix)
-		if tracked == nil && d.countUntrackedMiss(prefix) && d.countCandidates() < d.store.getMaxCandidateCount() {
-			tracked = d.trackPartition(string(prefix))
+	if !mayBeComplete {
+		return false
+	}
+	tracked := d.partitions.findPartition(key)
+	if tracked == nil {
+		id := identifyPrefix(key)
+		if id.length > 0 && d.countUntrackedMiss(id) && isTrackable(key[:id.length]) &&
+			d.countCandidates() < d.store.getMaxCandidateCount() {
+			tracked = d.trackPartition(string(key[:id.length]))
 		}
-		if tracked != nil {
-			usage := &tracked.usage
-			usage.missCount, usage.missedRound = usage.missCount+1, d.policy.round+1
-			usage.missedBytes += float64(entryOverheadBytes + len(key) + len(value))
-		}
+	}
+	if tracked != nil {
+		usage := &tracked.usage
+		usage.missCount, usage.missedRound = usage.missCount+1, d.policy.round+1
+		usage.missedBytes += float64(entryOverheadBytes + len(key) + len(value))
 	}
 	return !d.partitions.isEmpty()
 }
 
-// countUntrackedMiss reports whether prefix has had minTrackedMissCount misses.
-func (d *Dataset) countUntrackedMiss(prefix []byte) bool {
+// countUntrackedMiss reports whether a prefix has had minTrackedMissCount misses.
+func (d *Dataset) countUntrackedMiss(id prefixID) bool {
 	if d.policy.missCounters == nil {
 		d.policy.missCounters = new([missCounterCount]missCounter)
 	}
-	hash := maphash.Bytes(d.partitions.seed, prefix)
+	hash := id.computeHash(d.partitions.seed)
 	counter, fingerprint := &d.policy.missCounters[hash%missCounterCount], uint16(hash>>48)
 	if counter.count > 0 && counter.fingerprint != fingerprint {
 		counter.count--
@@ -149,7 +147,7 @@ func (d *Dataset) PlanPartitions() (planned []PartitionInfo) {
 	}
 	sortByScore(failed)
 	for i, endLimit := len(failed)-1, d.store.getTableLimit()*3/2; i >= 0 && d.store.getTableLimit() < endLimit; i-- {
-		d.dropPartition(d.findPartition([]byte(failed[i].Prefix)))
+		d.dropPartition(d.partitions.findPartition([]byte(failed[i].Prefix)))
 	}
 	sortByScore(planned)
 	count := 0

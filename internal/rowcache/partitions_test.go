@@ -264,3 +264,34 @@ func TestSketchEstimatesDistinctKeys(t *testing.T) {
 		require.InEpsilon(t, keyCount, sketch.estimateCount(), 0.25)
 	}
 }
+
+func TestKeysFindOnlyTheirOwnPartition(t *testing.T) {
+	random, d := rand.New(rand.NewPCG(1, 1)), newTestDataset(t, 1<<20)
+	drawKey := func() []byte {
+		key := []byte("t:" + strings.Repeat("x", random.IntN(16)))
+		for range random.IntN(7) {
+			key = append(key, "{}|\x00"[random.IntN(4)])
+		}
+		return key
+	}
+	prefixes := map[string]bool{}
+	for range 2000 {
+		if prefix := keyspace.GetPartitionPrefix(drawKey()); isTrackable(prefix) && !prefixes[string(prefix)] {
+			prefixes[string(prefix)] = true
+			d.trackPartition(string(prefix))
+		}
+	}
+	require.Greater(t, len(prefixes), 100)
+	var locator Locator
+	for range 20_000 {
+		items := []lookup.Item{{Key: drawKey()}, {Key: drawKey()}, {Key: drawKey()}}
+		locator.locateRuns(&d.partitions, items)
+		for i, item := range items {
+			prefix, tracked := string(keyspace.GetPartitionPrefix(item.Key)), d.partitions.findPartition(item.Key)
+			if tracked != locator.runs[locator.keys[i].position].tracked || prefixes[prefix] != (tracked != nil) ||
+				tracked != nil && tracked.prefix != prefix {
+				t.Fatalf("key=%q has partition=%+v", item.Key, tracked)
+			}
+		}
+	}
+}

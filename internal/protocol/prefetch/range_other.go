@@ -5,3 +5,6 @@ package prefetch
 import "unsafe"
 
 func loadRange(unsafe.Pointer, int) {}
+
+// LoadLines does nothing on this processor.
+func LoadLines(unsafe.Pointer, []int, int) {}

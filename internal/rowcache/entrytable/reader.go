@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"unsafe"
 
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/rowcache/offheap"
 )
 
@@ -75,7 +76,7 @@ func (t *Table) Locate(hashes []uint64) {
 		tag := t.computeTag(hash)
 		hashes[i], offsets[i] = tag, current.getHome(tag)*slotBytes
 	}
-	prefetchLines(unsafe.Pointer(&slots[0]), offsets, 2*slotBytes)
+	prefetch.LoadLines(unsafe.Pointer(&slots[0]), offsets, 2*slotBytes)
 	for i, tag := range hashes {
 		position := offsets[i] / slotBytes
 		slot := slots[position].Load()
@@ -86,7 +87,7 @@ func (t *Table) Locate(hashes []uint64) {
 		hashes[i], offsets[i] = tag<<tagShift|uint64(position), getOffset(slot)
 	}
 	// The lines span a record of the mean size. The processor's own prefetcher continues a longer one.
-	prefetchLines(unsafe.Pointer(&t.records[0]), offsets, min(cacheLineBytes, int(t.meanRecordBytes.Load()-1)/3))
+	prefetch.LoadLines(unsafe.Pointer(&t.records[0]), offsets, min(cacheLineBytes, int(t.meanRecordBytes.Load()-1)/3))
 	runtime.KeepAlive(current)
 }
 

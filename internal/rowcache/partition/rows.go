@@ -4,12 +4,11 @@ import (
 	"errors"
 	"iter"
 	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 	"github.com/betterfield/freshpath/internal/rowcache/offheap"
 )
@@ -27,15 +26,13 @@ const (
 	garbageDivisor = 8
 	// maxReadAttempts bounds the retries of a reader during a write.
 	maxReadAttempts = 64
-	// prefetchBytes covers the usual record.
-	prefetchBytes = 96
 )
 
 // ErrTooLarge reports a partition above MaxBytes, or one with a value that a record cannot hold.
 var ErrTooLarge = errors.New("the partition or one of its values is too large")
 
-// Rows is the content of a complete partition. Get and the prefetch methods are safe at any time. The caller
-// serializes all others.
+// Rows is the content of a complete partition. Get and the methods that return addresses are safe at any time. The
+// caller serializes all others.
 type Rows struct {
 	// sequence is odd during a write, and from Free on.
 	sequence atomic.Uint32
@@ -159,40 +156,50 @@ func (r *Rows) findRecord(hash uint64, suffix []byte, row *Row) (position, recor
 
 func getOffset(slot uint32) int { return int(slot&offsetMask) * recordAlignment }
 
-// PrefetchSlot starts to load the slot of hash into the processor's cache.
-func (r *Rows) PrefetchSlot(hash uint64) {
+// GetSlotAddress returns the address at which the search for hash starts. It serves only for a prefetch.
+func (r *Rows) GetSlotAddress(hash uint64) int {
 	position, _ := r.locateSlot(hash)
-	prefetch.Load(&r.slots[position])
+	return r.getAddress(position * slotBytes)
 }
 
-// PrefetchRecord follows PrefetchSlot, and starts to load the record.
-func (r *Rows) PrefetchRecord(hash uint64) {
-	if _, slot := r.findTag(r.locateSlot(hash)); slot != 0 && getOffset(slot) < len(r.bytes) {
-		record := r.bytes[getOffset(slot):]
-		prefetch.LoadSlice(record[:min(len(record), prefetchBytes)])
-	}
-	runtime.KeepAlive(r)
+// LocateRecord returns the position of the slot that hash probably has, and the address of its record.
+func (r *Rows) LocateRecord(hash uint64) (position, address int) {
+	position, slot := r.findTag(r.locateSlot(hash))
+	return position, r.getAddress(getOffset(slot))
+}
+
+func (r *Rows) getAddress(offset int) int {
+	return int(uintptr(unsafe.Pointer(unsafe.SliceData(r.bytes)))) + offset
 }
 
 // Peek sets entry to the value or the absence of key. Its Value aliases r until the next write.
 func (r *Rows) Peek(hash uint64, key []byte, entry *entrytable.Entry) {
+	position, _ := r.locateSlot(hash)
+	r.peekAt(hash, position, key[len(r.prefix):], entry)
+}
+
+// peekAt tries the slot at position first.
+func (r *Rows) peekAt(hash uint64, position int, suffix []byte, entry *entrytable.Entry) {
 	var row Row
-	if _, recordBytes := r.findRecord(hash, key[len(r.prefix):], &row); recordBytes == 0 {
-		row = Row{Version: r.absentFrom, IsDeleted: true}
+	slot := r.slots[position]
+	if slot == 0 || row.decodeRecord(r.bytes, getOffset(slot)) == 0 || string(row.Suffix) != string(suffix) {
+		if _, recordBytes := r.findRecord(hash, suffix, &row); recordBytes == 0 {
+			row = Row{Version: r.absentFrom, IsDeleted: true}
+		}
 	}
 	entry.Value, entry.ValidFrom, entry.Found = row.Value, row.Version, !row.IsDeleted
 	entry.Generation, entry.AsOf, entry.Moment = r.generation, 0, freshness.UnknownMoment
 }
 
-// Get is Peek beside the writer, with a Value that copyValue returned. It reports false if r is freed or a write
-// lasts. copyValue can run more than once, and must not retain its argument.
-func (r *Rows) Get(hash uint64, key []byte, entry *entrytable.Entry, copyValue func([]byte) []byte) bool {
+// Get is Peek beside the writer, with a Value that copyValue returned. position is a result of LocateRecord. It
+// reports false if r is freed or a write lasts. copyValue can run more than once, and must not retain its argument.
+func (r *Rows) Get(hash uint64, position int, key []byte, entry *entrytable.Entry, copyValue func([]byte) []byte) bool {
 	for range maxReadAttempts {
 		before := r.sequence.Load()
 		if before%2 != 0 {
 			continue
 		}
-		if r.Peek(hash, key, entry); entry.Found {
+		if r.peekAt(hash, position, key[len(r.prefix):], entry); entry.Found {
 			entry.Value = copyValue(entry.Value)
 		}
 		offheap.OrderEarlierLoads()

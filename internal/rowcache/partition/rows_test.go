@@ -46,6 +46,12 @@ func applyChange(t testing.TB, current *atomic.Pointer[Rows], number int, index 
 	}
 }
 
+func getEntry(rows *Rows, key []byte, entry *entrytable.Entry) bool {
+	hash := entrytable.ComputeHash(key)
+	position, _ := rows.LocateRecord(hash)
+	return rows.Get(hash, position, key, entry, slices.Clone)
+}
+
 func TestRowsMatchModel(t *testing.T) {
 	for seed := range uint64(4) {
 		random, keyCount := rand.New(rand.NewPCG(seed, 0)), []int{10, 2000}[seed%2]
@@ -66,7 +72,7 @@ func TestRowsMatchModel(t *testing.T) {
 			applyChange(t, &current, number, index, value)
 			var entry entrytable.Entry
 			key = string(formatKey(random.IntN(keyCount)))
-			require.True(t, current.Load().Get(entrytable.ComputeHash([]byte(key)), []byte(key), &entry, slices.Clone))
+			require.True(t, getEntry(current.Load(), []byte(key), &entry))
 			if entry.Found != (values[key] != nil) || !bytes.Equal(entry.Value, values[key]) ||
 				entry.ValidFrom > index || entry.ValidFrom < lastChanges[key] ||
 				entry.Found && entry.ValidFrom != lastChanges[key] {
@@ -107,7 +113,7 @@ func TestConcurrentReadersSeeNoFalseAbsence(t *testing.T) {
 				number := index - 1 + rand.IntN(rowCount+2)
 				var entry entrytable.Entry
 				key := formatKey(number)
-				if !current.Load().Get(entrytable.ComputeHash(key), key, &entry, slices.Clone) {
+				if !getEntry(current.Load(), key, &entry) {
 					continue
 				}
 				answerCount.Add(1)
