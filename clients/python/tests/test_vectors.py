@@ -1,6 +1,7 @@
 """The test vectors that the three clients share. internal/testing/vectors describes their fields."""
 
 import json
+import struct
 import unittest
 from pathlib import Path
 from typing import Any
@@ -78,8 +79,9 @@ class VectorTest(unittest.TestCase):
             round_trip = mock.patch.object(Stopwatch, "measure_seconds", return_value=vector["round_trip_ms"] / 1000)
             with self.subTest(vector["name"]), round_trip:
                 redis_client, label = create_redis_mock(), vector["reply"]
-                reply = [label["status"].encode(), b"1", 1, 1, label["age_ms"], label["ttl_ms"], vector["max_stale_ms"]]
-                replies = {"FDESCRIBE": json.dumps(VECTORS["description"]), "FMGET": [reply]}
+                integers = 1, 1, label["age_ms"], label["ttl_ms"], vector["max_stale_ms"]
+                reply = [b"1", struct.pack("<c5Q", label["status"][0].encode(), *integers)]
+                replies = {"FDESCRIBE": json.dumps(VECTORS["description"]), "FMGET": reply}
                 redis_client.execute_command = lambda name, *_, replies=replies, **__: replies[name]
                 (result,) = freshpath.Client(redis_client).create_session().get_many(["stock:a"])
                 if isinstance(result, freshpath.StaleError):
@@ -88,3 +90,12 @@ class VectorTest(unittest.TestCase):
                     status = "degraded" if result.is_degraded else "fresh"
                     actual = {"status": status, "age_ms": result.age_ms, "ttl_ms": result.ttl_ms}
                     self.assertEqual(actual, vector["expected"])
+
+    def test_shed_read_refuses_each_key(self) -> None:
+        redis_client = create_redis_mock()
+        session = freshpath.Client(redis_client).create_session()
+        replies = {"FDESCRIBE": json.dumps(VECTORS["description"]), "FMGET": [[b"refused", b"overloaded", 0, 0, 0, 0]]}
+        redis_client.execute_command = lambda name, *_, **__: replies[name]
+        with self.assertRaises(freshpath.StaleError) as raised:
+            session.get("stock:a")
+        self.assertEqual(raised.exception.code, "overloaded")

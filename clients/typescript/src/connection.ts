@@ -30,15 +30,18 @@ export interface Description {
   floor_names: { paths_version: number; codes: Record<string, number> };
 }
 
-function throwTranslatedError(error: unknown): never {
-  const message = error instanceof Error ? error.message : "";
-  const errorClass = errorClasses.get(message.split(" ", 1)[0]);
-  throw errorClass ? new errorClass(message, { cause: error }) : error;
+export function translateError(error: Error): Error {
+  const errorClass = errorClasses.get(error instanceof Error ? error.message.split(" ", 1)[0] : "");
+  return errorClass ? new errorClass(error.message, { cause: error }) : error;
+}
+
+function throwTranslatedError(error: Error): never {
+  throw translateError(error);
 }
 
 /** Refuses a lone surrogate, which would be encoded as U+FFFD, like every other. */
 export function checkText(name: string, text: string): void {
-  if (/\p{Surrogate}/u.test(text)) throw new InvalidError(`${name}=${JSON.stringify(text.slice(0, 80))} has a lone surrogate, expected well-formed Unicode`);
+  if (!text.isWellFormed()) throw new InvalidError(`${name}=${JSON.stringify(text.slice(0, 80))} has a lone surrogate, expected well-formed Unicode`);
 }
 
 export function getTableName(key: string): string {
@@ -70,12 +73,39 @@ export function startStopwatch(wallStart = Date.now()): () => number {
  * Settles as promise does, or resolves to undefined after timeoutMs. ioredis has no timeout by default, and never
  * settles a command that was in flight if it cannot authenticate again.
  */
-export async function waitWithTimeout<Value>(promise: Promise<Value>, timeoutMs: number): Promise<Value | undefined> {
-  let timer: NodeJS.Timeout | undefined;
-  try {
-    return await Promise.race([promise, new Promise<undefined>((resolve) => (timer = setTimeout(() => resolve(undefined), Math.max(0, timeoutMs))))]);
-  } finally {
-    clearTimeout(timer);
+export function waitWithTimeout<Value>(
+  promise: Promise<Value>,
+  timeoutMs: number,
+  convertError = (error: Error) => error,
+): Promise<Value | undefined> {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(resolve, Math.max(0, timeoutMs), undefined);
+    promise.then(
+      (value) => {
+        clearTimeout(timer);
+        resolve(value);
+      },
+      (error: Error) => {
+        clearTimeout(timer);
+        reject(convertError(error));
+      },
+    );
+  });
+}
+
+/** FMGET with the slot of its first key. A Cluster does not know the command, and would pick a random cache. */
+class ReadCommand extends Command {
+  constructor(
+    private readonly firstKey: string,
+    commandArguments: string[],
+  ) {
+    // Strings need none of the constructor's conversions.
+    super("FMGET", [], { replyEncoding: null });
+    this.args = commandArguments;
+  }
+
+  override getSlot(): ReturnType<Command["getSlot"]> {
+    return new Command("get", [this.firstKey]).getSlot();
   }
 }
 
@@ -88,7 +118,7 @@ export interface ClockSample {
 
 /** An ioredis client with the cluster's description. */
 export class Connection {
-  #known?: { description: Description; fetchedAt: number };
+  #known?: { description: Description; tables: Map<string, Table>; fetchedAt: number };
   #refresh?: Promise<Description>;
   commitSample?: ClockSample;
   commitBytesInFlight = 0;
@@ -106,11 +136,22 @@ export class Connection {
     return node.callBuffer(name, commandArguments).catch(throwTranslatedError);
   }
 
-  /** Sends FMGET to the owner of the first key. A Cluster does not know the command, and would pick a random cache. */
-  callRead(keys: readonly string[], options: Argument[]): Promise<unknown> {
-    const command = new Command("FMGET", [keys.length, ...keys, ...options], { replyEncoding: null });
-    command.getSlot = () => new Command("get", [keys[0]]).getSlot();
-    return (this.redis.sendCommand(command) as Promise<unknown>).catch(throwTranslatedError);
+  /** Sends FMGET to the owner of firstKey. Its errors need translateError. */
+  callRead(firstKey: string, commandArguments: string[]): Promise<unknown> {
+    return this.redis.sendCommand(new ReadCommand(firstKey, commandArguments)) as Promise<unknown>;
+  }
+
+  /** Returns the table of each key, if loadDescription would return description and every key is valid. */
+  findTables(description: Description, keys: readonly string[]): Table[] | undefined {
+    const known = this.#known;
+    if (known?.description !== description || performance.now() - known.fetchedAt >= refreshIntervalMs) return undefined;
+    const tables = [];
+    for (const key of keys) {
+      const table = known.tables.get(getTableName(key));
+      if (!table || !key.isWellFormed()) return undefined;
+      tables.push(table);
+    }
+    return tables;
   }
 
   /** Returns the tables of the last description. */
@@ -147,7 +188,7 @@ export class Connection {
   async #fetchDescription(): Promise<Description> {
     const description = JSON.parse(String(await this.#askCaches())) as Description;
     if (description.cluster_id === "") throw new FreshpathError("the cache has not joined its cluster yet");
-    this.#known = { description, fetchedAt: performance.now() };
+    this.#known = { description, tables: new Map(Object.entries(description.tables)), fetchedAt: performance.now() };
     return description;
   }
 }

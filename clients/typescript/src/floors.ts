@@ -14,7 +14,7 @@ export const assignmentPrefix = "#";
 export type Floors = Map<string, bigint>;
 
 export function raiseFloor(floors: Floors, name: string, index: bigint): void {
-  floors.set(name, findHighestIndex([floors.get(name), index]));
+  if (index > (floors.get(name) ?? -1n)) floors.set(name, index);
 }
 
 /** Replaces floors by one for all paths if they are from another assignment, because a table may have moved. */

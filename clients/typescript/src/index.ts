@@ -2,4 +2,5 @@ export { Client } from "./client.js";
 export * from "./errors.js";
 export type { CookieOptions } from "./cookies.js";
 export type { CommitIndex } from "./indexes.js";
-export type { CookieSession, ReadOptions, Result, Session, Transaction } from "./session.js";
+export type { CookieSession, ReadOptions, Session, Transaction } from "./session.js";
+export type { Result } from "./results.js";

@@ -1,25 +1,15 @@
 import { Commit } from "./commit.js";
-import { checkText, getTable, getTableName, startStopwatch, waitWithTimeout, type Connection, type Description } from "./connection.js";
+import { checkText, getTable, getTableName, startStopwatch, translateError, waitWithTimeout } from "./connection.js";
+import type { Connection, Description, Table } from "./connection.js";
 import type { CookieCodec } from "./cookies.js";
-import { ConflictError, ForeignSessionError, InvalidError, StaleError, type RefusalCode } from "./errors.js";
+import { ConflictError, ForeignSessionError, InvalidError, StaleError } from "./errors.js";
 import { allPaths, followDescription, pathWritePrefix, raiseFloor, writeFloorPrefix } from "./floors.js";
-import { exportIndex, findHighestIndex, parseIndex, type CommitIndex, type IndexReply } from "./indexes.js";
+import { exportIndex, findHighestIndex, indexLimit, parseIndex, type CommitIndex } from "./indexes.js";
+import { checkAge, findLabels, listShedResults, readAsOf, type ReadReply, type Result } from "./results.js";
 import { encodeToken, type SessionState } from "./token.js";
 
 // Ends a read that ioredis has lost. It is long enough to leave reconnections to ioredis.
 const readTimeoutMs = 30_000;
-
-/** The answer for one key. ageMs and ttlMs include the round trip. */
-export interface Result {
-  /** Null if the key is absent. */
-  value: Buffer | null;
-  version: CommitIndex;
-  asOf: CommitIndex;
-  ageMs: number;
-  ttlMs: number;
-  /** Past the budget. Only a degrade path gives such an answer. */
-  isDegraded: boolean;
-}
 
 export interface ReadOptions {
   /** Tightens the budget of the keys' paths. */
@@ -38,27 +28,10 @@ export interface Transaction {
   requestId?: string;
 }
 
-type Reply = [status: Buffer, value: Buffer | null, ...integers: IndexReply[]];
-
 export function checkClusterId({ clusterId }: SessionState, description: Description): void {
   if (clusterId !== description.cluster_id) {
     throw new ForeignSessionError(`clusterId=${JSON.stringify(clusterId.slice(0, 80))}, expected "${description.cluster_id}"`);
   }
-}
-
-function checkAge(key: string, [status, value, ...integers]: Reply, elapsedMs: number): Result | StaleError {
-  if (String(status) === "refused") {
-    return new StaleError(`key=${JSON.stringify(key)}: ${String(value)}`, String(value).split(" ", 1)[0] as RefusalCode);
-  }
-  const [version, asOf] = integers.slice(0, 2).map((index) => exportIndex(parseIndex(index)));
-  const [reportedAgeMs, ttlMs, maxStaleMs] = integers.slice(2).map(Number);
-  const ageMs = reportedAgeMs + elapsedMs;
-  const isFresh = String(status) === "fresh" && elapsedMs <= ttlMs;
-  if (!isFresh && ageMs > maxStaleMs) {
-    const message = `key=${JSON.stringify(key)}: the answer expired in transit: ageMs=${ageMs} roundTripMs=${elapsedMs}`;
-    return new StaleError(message, "budget_exceeded");
-  }
-  return { value, version, asOf, ageMs, ttlMs: Math.max(0, ttlMs - elapsedMs), isDegraded: !isFresh };
 }
 
 /**
@@ -113,21 +86,32 @@ export class Session {
   /** Returns a Result, or the refusal, for each key in order. */
   async getMany(keys: readonly string[], { budgetMs, snapshot }: ReadOptions = {}): Promise<(Result | StaleError)[]> {
     if (keys.length === 0) return [];
-    const description = await this.#loadDescription(keys);
-    const tables = keys.map((key) => getTable(description, key));
-    const paths = [...new Set(tables.map(({ path }) => path))];
-    const floors = ["PATHS", description.floor_names.paths_version, ...paths.flatMap((path) => ["FLOOR", path, String(this.getFloor(path))])];
-    floors.push(...this.#listWriteFloorOptions());
-    // The description can be from a cache that lacks a change of max_stale_ms.
-    const options = ["WITHMAXSTALE", "TEXTINDEXES", ...(budgetMs === undefined ? [] : ["BUDGET", budgetMs])];
-    if (snapshot) options.push("SNAPSHOT");
+    let description = this.description;
+    let tables = this.connection.findTables(description, keys);
+    if (!tables) {
+      description = await this.#loadDescription(keys);
+      tables = keys.map((key) => getTable(description, key));
+    }
+    const commandArguments = [String(keys.length), ...keys, "PACKED"];
+    const paths = this.#addFloorOptions(commandArguments, description, tables);
+    if (budgetMs !== undefined) commandArguments.push("BUDGET", String(budgetMs));
+    if (snapshot) commandArguments.push("SNAPSHOT");
     const measureMs = startStopwatch();
-    const call = this.connection.callRead(keys, [...floors, ...options]) as Promise<Reply[]>;
-    const replies = await waitWithTimeout(call, readTimeoutMs);
-    if (!replies) return keys.map((key) => new StaleError(`key=${JSON.stringify(key)}: no reply within timeoutMs=${readTimeoutMs}`, "deadline_exceeded"));
-    replies.forEach((reply, i) => this.#raisePathFloor(tables[i].path, parseIndex(reply[3]), description));
+    const call = this.connection.callRead(keys[0], commandArguments) as Promise<ReadReply>;
+    const reply = await waitWithTimeout(call, readTimeoutMs, translateError);
+    if (!reply) return keys.map((key) => new StaleError(`key=${JSON.stringify(key)}: no reply within timeoutMs=${readTimeoutMs}`, "deadline_exceeded"));
+    const labels = findLabels(keys, reply);
+    if (!labels) return listShedResults(keys, reply);
+    for (const path of paths) {
+      let highest = 0;
+      for (let i = 0; i < tables.length; i++) {
+        const asOf = tables[i].path === path ? readAsOf(labels, i) : 0;
+        if (asOf > highest) highest = asOf;
+      }
+      this.#raisePathFloor(path, BigInt(highest), description);
+    }
     const elapsedMs = Math.ceil(measureMs() / (1 - description.max_drift));
-    return replies.map((reply, i) => checkAge(keys[i], reply, elapsedMs));
+    return keys.map((key, i) => checkAge(key, reply[i] as Buffer | null, labels, i, elapsedMs));
   }
 
   /**
@@ -173,11 +157,29 @@ export class Session {
     });
   }
 
-  /** Lets the cache derive floors, because any table can have moved or become a view since the description. */
-  #listWriteFloorOptions(): string[] {
-    return [...this.state.floors]
-      .filter(([name]) => name.startsWith(writeFloorPrefix))
-      .flatMap(([name, index]) => ["WROTE", name.slice(writeFloorPrefix.length), String(index)]);
+  /** Returns the paths of tables. */
+  #addFloorOptions(commandArguments: string[], description: Description, tables: Table[]): string[] {
+    commandArguments.push("PATHS", String(description.floor_names.paths_version));
+    const { floors } = this.state;
+    const commonFloor = floors.get(allPaths) ?? 0n;
+    const paths: string[] = [];
+    let lowestFloor = indexLimit;
+    for (const { path } of tables) {
+      if (paths.includes(path)) continue;
+      const pathFloor = floors.get(path) ?? 0n;
+      const floor = pathFloor > commonFloor ? pathFloor : commonFloor;
+      if (floor < lowestFloor) lowestFloor = floor;
+      paths.push(path);
+      commandArguments.push("FLOOR", path, String(exportIndex(floor)));
+    }
+    // The cache derives floors from these, because any table can have moved or become a view since the description.
+    // Every key already has lowestFloor.
+    floors.forEach((index, name) => {
+      if (index > lowestFloor && name.startsWith(writeFloorPrefix)) {
+        commandArguments.push("WROTE", name.slice(writeFloorPrefix.length), String(index));
+      }
+    });
+    return paths;
   }
 
   async #loadDescription(keys: readonly string[]): Promise<Description> {

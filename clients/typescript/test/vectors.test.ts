@@ -80,7 +80,9 @@ for (const { name, reply, max_stale_ms: maxStaleMs, round_trip_ms: roundTripMs, 
     for (const clock of [Date, performance]) context.mock.method(clock, "now", () => now);
     const session = await createClient(() => {
       now += roundTripMs;
-      return Promise.resolve([[reply.status, Buffer.from("1"), 1, 1, reply.age_ms, reply.ttl_ms, maxStaleMs]]);
+      const label = Buffer.alloc(41, reply.status);
+      [1, 1, reply.age_ms, reply.ttl_ms, maxStaleMs].forEach((field, i) => label.writeBigUInt64LE(BigInt(field), 1 + 8 * i));
+      return Promise.resolve([Buffer.from("1"), label]);
     }).createSession();
     const [result] = await session.getMany(["stock:a"]);
     if (result instanceof StaleError) {
@@ -91,3 +93,18 @@ for (const { name, reply, max_stale_ms: maxStaleMs, round_trip_ms: roundTripMs, 
     }
   });
 }
+
+await test("a shed read refuses each key", async () => {
+  const result = [Buffer.from("refused"), Buffer.from("overloaded"), 0, 0, 0, 0];
+  const session = await createClient(() => Promise.resolve([result, result])).createSession();
+  const results = await session.getMany(["stock:a", "price:a"]);
+  assert.deepEqual(results.map((refusal) => (refusal as StaleError).code), ["overloaded", "overloaded"]);
+});
+
+await test("indexes from 2^53 are exact", async () => {
+  const [label, index] = [Buffer.alloc(41, "f"), 2n ** 53n + 1n];
+  [index, index, 0n, 60_000n, 0n].forEach((field, i) => label.writeBigUInt64LE(field, 1 + 8 * i));
+  const session = await createClient(() => Promise.resolve([null, label])).createSession();
+  const { version, asOf } = await session.get("price:a");
+  assert.deepEqual([version, asOf, session.getFloor("prices")], [index, index, index]);
+});

@@ -47,6 +47,8 @@ type command struct {
 	// includesMaxStale adds max_stale_ms to each result that is not refused.
 	includesMaxStale bool
 	hasTextIndexes   bool
+	// isPacked selects the reply of the option PACKED.
+	isPacked bool
 	// repeatCount is the number of times that some of its keys were read again.
 	repeatCount uint8
 	// start and end delimit its part of the job's literals, writes or batch items.

@@ -19,6 +19,7 @@ type readOptions struct {
 	floors           service.Floors
 	includesMaxStale bool
 	hasTextIndexes   bool
+	isPacked         bool
 	batchOptions
 }
 
@@ -76,7 +77,7 @@ func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) 
 		c.optionFloors = options.floors.Paths
 	}
 	j := c.openReadJob(len(keys), options.batchOptions)
-	added := command{kind: kind, isRESP3: c.isRESP3}
+	added := command{kind: kind, isRESP3: c.isRESP3, isPacked: options.isPacked}
 	added.includesMaxStale, added.hasTextIndexes = options.includesMaxStale, options.hasTextIndexes
 	return j.addRead(added, c.principal, keys, &options.floors)
 }
@@ -182,8 +183,11 @@ func (o *readOptions) parseArguments(catalog *service.Catalog, arguments [][]byt
 			o.hasTextIndexes, arguments = true, arguments[1:]
 		case isKeyword(name, "WITHMAXSTALE"):
 			o.includesMaxStale, arguments = true, arguments[1:]
+		case isKeyword(name, "PACKED"):
+			o.isPacked, arguments = true, arguments[1:]
 		default:
-			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, PATHS version, FLOOR path as_of, WROTE table index, BUDGET ms, SNAPSHOT, TEXTINDEXES or WITHMAXSTALE", name)
+			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, PATHS version, FLOOR path as_of, "+
+				"WROTE table index, BUDGET ms, SNAPSHOT, TEXTINDEXES, WITHMAXSTALE or PACKED", name)
 		}
 	}
 	return nil

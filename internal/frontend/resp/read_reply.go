@@ -51,7 +51,9 @@ func (w *replyWriter) checkSnapshot(j *job, c *command, now clock.Time) encodeSt
 func (w *replyWriter) encodeRead(j *job, c *command, now clock.Time) encodeState {
 	output := w.output
 	start, keyCount := len(output.data), int(c.end-c.start)
-	if c.kind == kindMGet || c.kind == kindFMGet {
+	if c.isPacked {
+		output.data = appendNumber(output.data, '*', uint64(keyCount+1))
+	} else if c.kind == kindMGet || c.kind == kindFMGet {
 		output.data = appendNumber(output.data, '*', uint64(keyCount))
 	}
 	var freshCount int
@@ -147,7 +149,7 @@ func appendSummary(data []byte, kind commandKind, items []lookup.Item) []byte {
 func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCount int) {
 	output, items := w.output, j.getItems(c)
 	data, routes := output.data, j.Routes[c.start:c.end]
-	elementCount := byte('6')
+	elementCount, labels := byte('6'), output.packedLabels[:0]
 	if c.includesMaxStale {
 		elementCount++
 	}
@@ -157,10 +159,15 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 			output.UpdateLabel(&path.Label, &j.Read, answer, now)
 			path.stamp = path.stamp[:0]
 		}
-		switch {
+		switch isRefused := answer.State != lookup.StateAnswered || path.Status == freshness.StatusRefused; {
 		case answer.State == lookup.StatePending:
 			return freshCount
-		case answer.State != lookup.StateAnswered || path.Status == freshness.StatusRefused:
+		case isRefused && c.isPacked:
+			data, labels = appendBulk(data, []byte(describeRefusal(answer, path.Age))), appendRefusedLabel(labels)
+			continue
+		case c.isPacked:
+			labels = appendPackedLabel(labels, answer, path)
+		case isRefused:
 			data = appendBulk(append(data, "*6\r\n$7\r\nrefused\r\n"...), []byte(describeRefusal(answer, path.Age)))
 			data = append(data, ":0\r\n:0\r\n:0\r\n:0\r\n"...)
 			continue
@@ -168,10 +175,10 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 			data = append(append(data, '*', elementCount), "\r\n$8\r\ndegraded\r\n"...)
 		default:
 			data = append(append(data, '*', elementCount), "\r\n$5\r\nfresh\r\n"...)
-			if freshCount == i {
-				path.keyCounts[freshness.StatusFresh]++
-				freshCount++
-			}
+		}
+		if freshCount == i && path.Status == freshness.StatusFresh {
+			path.keyCounts[freshness.StatusFresh]++
+			freshCount++
 		}
 		switch {
 		case !answer.Found:
@@ -180,6 +187,9 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 			data = appendBulk(data, answer.Value)
 		default:
 			data = w.appendLargeBulk(data, answer.Value)
+		}
+		if c.isPacked {
+			continue
 		}
 		if len(path.stamp) == 0 || path.asOf != answer.AsOf {
 			path.encodeStamp(answer.AsOf)
@@ -190,7 +200,12 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 			data = appendNumber(data, ':', uint64(answer.Limits.MaxStale.Milliseconds()))
 		}
 	}
-	output.data = data
+	if c.isPacked {
+		data = appendBulk(data, labels)
+	}
+	if output.data = data; cap(labels) <= maxBatchedKeys*packedLabelBytes {
+		output.packedLabels = labels
+	}
 	return freshCount
 }
 

@@ -40,6 +40,8 @@ type outputBuffer struct {
 	awaitsWrite, hasWriteReply bool
 	// labelEndOffset follows the last result of FGET or FMGET in data.
 	labelEndOffset int
+	// packedLabels is the scratch memory of appendResults.
+	packedLabels []byte
 	// paths is indexed by service.PathID.
 	paths []pathOutput
 	// floors holds those from before the current command.

@@ -12,7 +12,8 @@ from ._errors import (
     UnauthorizedError,
     UnknownOutcomeError,
 )
-from ._session import CookieSession, Result, Session
+from ._results import Result
+from ._session import CookieSession, Session
 
 __all__ = [
     "Client",

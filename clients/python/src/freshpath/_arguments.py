@@ -13,7 +13,7 @@ def check_type(name: str, argument: object, expected: type) -> None:
 def list_strings(name: str, elements: Iterable[str]) -> list[str]:
     if isinstance(elements, str):
         raise InvalidError(f"{name} is one string, expected a list of str")
-    if isinstance(elements, bytes) or not isinstance(elements, Iterable):
+    if isinstance(elements, bytes) or not isinstance(elements, (list, Iterable)):
         raise InvalidError(f"{name} has type={type(elements).__name__}, expected a list of str")
     strings = list(elements)
     for element in strings:

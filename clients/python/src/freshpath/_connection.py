@@ -217,6 +217,17 @@ class Connection:
                 if reply.exception() is None or not (nodes or pending):
                     return reply.result()
 
+    def find_paths(self, description: Description, keys: list[str]) -> list[str] | None:
+        """Return the path of each key, if load_description would return description and every key has a table."""
+        is_recent = time.monotonic() - description.fetched_at < REFRESH_INTERVAL_SECONDS
+        if description is not self._description or not is_recent:
+            return None
+        tables = description.tables
+        try:
+            return [tables[key[: key.index(":")]].path for key in keys]
+        except (KeyError, ValueError):
+            return None
+
     def load_description(self, keys: Iterable[str] = (), timeout_seconds: float | None = None) -> Description:
         """Return a recent description, and a newer one if that lacks a table of keys."""
         if (known := self._description) is not None:

@@ -12,7 +12,8 @@ ASSIGNMENT_PREFIX = "#"
 
 
 def raise_floor(floors: dict[str, int], name: str, index: int) -> None:
-    floors[name] = max(floors.get(name, 0), index)
+    if index > floors.get(name, -1):
+        floors[name] = index
 
 
 def follow_description(floors: dict[str, int], description: Description) -> None:

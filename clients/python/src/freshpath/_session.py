@@ -1,51 +1,17 @@
 import math
 import re
 import threading
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping, Sequence
 from decimal import Decimal
-from typing import Any
 
 from ._arguments import check_mapping, check_type, list_strings
 from ._commit import Commit
 from ._connection import Connection, Description, Stopwatch, Table
 from ._cookies import CookieCodec
-from ._errors import (
-    ConflictError,
-    ForeignSessionError,
-    InvalidError,
-    RefusalCode,
-    StaleError,
-)
+from ._errors import ConflictError, ForeignSessionError, InvalidError, StaleError
 from ._floors import ALL_PATHS, PATH_WRITE_PREFIX, WRITE_FLOOR_PREFIX, follow_description, raise_floor
+from ._results import AS_OF_INDEX, Result, check_ages, split_reply
 from ._token import encode_token
-
-
-@dataclass(frozen=True)
-class Result:
-    """The answer for one key. age_ms and ttl_ms include the round trip."""
-
-    value: bytes | None
-    """None if the key is absent."""
-    version: int
-    as_of: int
-    age_ms: int
-    ttl_ms: int
-    is_degraded: bool
-    """Past the budget. Only a degrade path gives such an answer."""
-
-
-def _check_age(key: str, reply: list[Any], elapsed_ms: int) -> Result | StaleError:
-    if reply[0] == b"refused":
-        reason = reply[1].decode(errors="replace")
-        return StaleError(f"key={key!r}: {reason}", RefusalCode(reason.partition(" ")[0]))
-    status, value, version, as_of, age_ms, ttl_ms, max_stale_ms = reply
-    age_ms += elapsed_ms
-    is_fresh = status == b"fresh" and elapsed_ms <= ttl_ms
-    if not is_fresh and age_ms > max_stale_ms:
-        message = f"key={key!r}: the answer expired in transit: age_ms={age_ms} round_trip_ms={elapsed_ms}"
-        return StaleError(message, RefusalCode.BUDGET_EXCEEDED)
-    return Result(value, version, as_of, age_ms, max(0, ttl_ms - elapsed_ms), is_degraded=not is_fresh)
 
 
 class Session:
@@ -95,7 +61,7 @@ class Session:
     def get(self, key: str, *, budget_ms: int | None = None) -> Result:
         """Read key, or raise StaleError. budget_ms can only tighten the path's budget."""
         check_type("key", key, str)
-        (result,) = self.get_many([key], budget_ms=budget_ms)
+        (result,) = self._read_keys([key], budget_ms, snapshot=False)
         if isinstance(result, StaleError):
             raise result
         return result
@@ -107,27 +73,31 @@ class Session:
 
         The keys of one table have one as_of. With snapshot, all keys have.
         """
-        if not (keys := list_strings("keys", keys)):
-            return []
+        return self._read_keys(keys, budget_ms, snapshot) if (keys := list_strings("keys", keys)) else []
+
+    def _read_keys(self, keys: list[str], budget_ms: int | None, snapshot: bool) -> list[Result | StaleError]:
         if budget_ms is not None and not str(budget_ms).isdigit():
             check_type("budget_ms", budget_ms, int)
-        description = self._load_description(keys)
-        tables = [description.get_table(key) for key in keys]
-        options: list[str | int] = [] if budget_ms is None else ["BUDGET", budget_ms]
+        description = self._description
+        if (paths := self._connection.find_paths(description, keys)) is None:
+            description = self._load_description(keys)
+            paths = [description.get_table(key).path for key in keys]
+        options: list[str | bytes | int] = [b"PACKED"] if budget_ms is None else [b"PACKED", b"BUDGET", budget_ms]
         if snapshot:
-            options.append("SNAPSHOT")
-        # The description can be from a cache that lacks a change of max_stale_ms.
-        options += ["WITHMAXSTALE", "PATHS", description.paths_version]
-        for path in {table.path for table in tables}:
-            options += ["FLOOR", path, self.get_floor(path)]
-        options += self._list_write_floor_options()
+            options.append(b"SNAPSHOT")
+        as_ofs = dict.fromkeys(paths, 0)
+        options += self._list_floor_options(description, as_ofs)
         stopwatch = Stopwatch()
-        replies = self._connection.call_command("FMGET", len(keys), *keys, *options)
-        for table, reply in zip(tables, replies, strict=True):
-            self._raise_floor(table.path, reply[3])
-        self._cover_moved_tables(description, max(reply[3] for reply in replies))
+        values, labels = split_reply(self._connection.call_command("FMGET", len(keys), *keys, *options), len(keys))
+        for path, label in zip(paths, labels, strict=True):
+            if label[AS_OF_INDEX] > as_ofs[path]:
+                as_ofs[path] = label[AS_OF_INDEX]
+        with self._lock:
+            for path, as_of in as_ofs.items():
+                raise_floor(self._floors, path, as_of)
+        self._cover_moved_tables(description, max(as_ofs.values()))
         elapsed_ms = math.ceil(1000 * stopwatch.measure_seconds() / (1 - description.max_drift))
-        return [_check_age(*answer, elapsed_ms) for answer in zip(keys, replies, strict=True)]
+        return check_ages(keys, values, labels, elapsed_ms)
 
     def commit(
         self,
@@ -177,13 +147,20 @@ class Session:
         for path in {path for table in tables for path in (*table.affected_paths, WRITE_FLOOR_PREFIX + table.name)}:
             self._raise_floor(path, index)
 
-    def _list_write_floor_options(self) -> list[str | int]:
-        """Let the cache derive floors, because any table can have moved or become a view since the description."""
-        options: list[str | int] = []
+    def _list_floor_options(self, description: Description, paths: Iterable[str]) -> list[str | bytes | int]:
+        options: list[str | bytes | int] = [b"PATHS", b"%d" % description.paths_version]
+        floors, lowest_floor = self._floors, 2**63
         with self._lock:
-            for name, index in self._floors.items():
-                if name.startswith(WRITE_FLOOR_PREFIX):
-                    options += ["WROTE", name.removeprefix(WRITE_FLOOR_PREFIX), index]
+            common_floor = floors.get(ALL_PATHS, 0)
+            for path in paths:
+                floor = max(floors.get(path, 0), common_floor)
+                lowest_floor = min(lowest_floor, floor)
+                options += (b"FLOOR", path, b"%d" % floor)
+            # The cache derives floors from these, because a table can have moved or become a view since description.
+            # Every key already has lowest_floor.
+            for name, index in floors.items():
+                if index > lowest_floor and name.startswith(WRITE_FLOOR_PREFIX):
+                    options += (b"WROTE", name.removeprefix(WRITE_FLOOR_PREFIX), b"%d" % index)
         return options
 
     def _load_description(self, keys: list[str], timeout_seconds: float | None = None) -> Description:

@@ -1,0 +1,56 @@
+"""The reply to FMGET PACKED, and the last check of its ages."""
+
+import struct
+from dataclasses import dataclass
+from typing import Any
+
+from ._errors import RefusalCode, StaleError
+
+# The status, version, as_of, age_ms, ttl_ms and max_stale_ms of one key.
+LABEL = struct.Struct("<c5Q")
+AS_OF_INDEX = 2
+
+
+@dataclass(frozen=True)
+class Result:
+    """The answer for one key. age_ms and ttl_ms include the round trip."""
+
+    value: bytes | None
+    """None if the key is absent."""
+    version: int
+    as_of: int
+    age_ms: int
+    ttl_ms: int
+    is_degraded: bool
+    """Past the budget. Only a degrade path gives such an answer."""
+
+
+def split_reply(reply: list[Any], key_count: int) -> tuple[list[Any], list[tuple[Any, ...]]]:
+    """Return the value and the label of each key."""
+    if len(reply) == key_count:
+        # A read that the cache has shed has only a refused result for each key.
+        return [result[1] for result in reply], [(b"r", 0, 0, 0, 0, 0)] * key_count
+    return reply[:-1], list(LABEL.iter_unpack(reply[-1]))
+
+
+def check_ages(
+    keys: list[str], values: list[Any], labels: list[tuple[Any, ...]], elapsed_ms: int
+) -> list[Result | StaleError]:
+    results: list[Result | StaleError] = []
+    for key, value, (status, version, as_of, age_ms, ttl_ms, max_stale_ms) in zip(keys, values, labels, strict=True):
+        age_ms += elapsed_ms
+        is_fresh = status == b"f" and elapsed_ms <= ttl_ms
+        if is_fresh or (status != b"r" and age_ms <= max_stale_ms):
+            # The constructor of a frozen dataclass would take three times as long.
+            result = object.__new__(Result)
+            fields = result.__dict__
+            fields["value"], fields["version"], fields["as_of"], fields["age_ms"] = value, version, as_of, age_ms
+            fields["ttl_ms"], fields["is_degraded"] = ttl_ms - elapsed_ms if ttl_ms > elapsed_ms else 0, not is_fresh
+            results.append(result)
+        elif status == b"r":
+            reason = value.decode(errors="replace")
+            results.append(StaleError(f"key={key!r}: {reason}", RefusalCode(reason.partition(" ")[0])))
+        else:
+            message = f"key={key!r}: the answer expired in transit: age_ms={age_ms} round_trip_ms={elapsed_ms}"
+            results.append(StaleError(message, RefusalCode.BUDGET_EXCEEDED))
+    return results

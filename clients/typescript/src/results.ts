@@ -1,0 +1,73 @@
+// The reply to FMGET PACKED, and the last check of its ages.
+
+import { StaleError, type RefusalCode } from "./errors.js";
+import type { CommitIndex } from "./indexes.js";
+
+/** The answer for one key. ageMs and ttlMs include the round trip. */
+export interface Result {
+  /** Null if the key is absent. */
+  value: Buffer | null;
+  version: CommitIndex;
+  asOf: CommitIndex;
+  ageMs: number;
+  ttlMs: number;
+  /** Past the budget. Only a degrade path gives such an answer. */
+  isDegraded: boolean;
+}
+
+/** Each key's value and then their labels, or only a refused result for each key of a read that the cache has shed. */
+export type ReadReply = (Buffer | null)[] | [status: Buffer, reason: Buffer][];
+
+// The offsets in a label. Its first byte is the status.
+const [versionOffset, asOfOffset, ageOffset, ttlOffset, maxStaleOffset, labelBytes] = [1, 9, 17, 25, 33, 41];
+const [statusFresh, statusRefused] = ["f".charCodeAt(0), "r".charCodeAt(0)];
+
+function readNumber(labels: DataView, offset: number): number {
+  const [low, high] = [labels.getUint32(offset, true), labels.getUint32(offset + 4, true)];
+  return high === 0 ? low : high * 2 ** 32 + low;
+}
+
+function readIndex(labels: DataView, offset: number): CommitIndex {
+  const index = readNumber(labels, offset);
+  return index <= Number.MAX_SAFE_INTEGER ? index : (labels.getBigUint64(offset, true) as unknown as CommitIndex);
+}
+
+function createRefusal(key: string, reason: string): StaleError {
+  return new StaleError(`key=${JSON.stringify(key)}: ${reason}`, reason.split(" ", 1)[0] as RefusalCode);
+}
+
+/** Returns the labels of reply, or undefined if the read was shed. */
+export function findLabels(keys: readonly string[], reply: ReadReply): DataView | undefined {
+  const labels = reply[keys.length] as Buffer | undefined;
+  return labels && new DataView(labels.buffer, labels.byteOffset, labels.length);
+}
+
+/** Returns 0 for a refused key. */
+export function readAsOf(labels: DataView, keyIndex: number): CommitIndex {
+  return readIndex(labels, keyIndex * labelBytes + asOfOffset);
+}
+
+export function listShedResults(keys: readonly string[], reply: ReadReply): StaleError[] {
+  return keys.map((key, i) => createRefusal(key, String(reply[i]?.[1])));
+}
+
+export function checkAge(
+  key: string,
+  value: Buffer | null,
+  labels: DataView,
+  keyIndex: number,
+  elapsedMs: number,
+): Result | StaleError {
+  const offset = keyIndex * labelBytes;
+  const status = labels.getUint8(offset);
+  if (status === statusRefused) return createRefusal(key, String(value));
+  const ageMs = readNumber(labels, offset + ageOffset) + elapsedMs;
+  const ttlMs = readNumber(labels, offset + ttlOffset) - elapsedMs;
+  const isFresh = status === statusFresh && ttlMs >= 0;
+  if (!isFresh && ageMs > readNumber(labels, offset + maxStaleOffset)) {
+    const cause = `the answer expired in transit: ageMs=${ageMs} roundTripMs=${elapsedMs}`;
+    return new StaleError(`key=${JSON.stringify(key)}: ${cause}`, "budget_exceeded");
+  }
+  const version = readIndex(labels, offset + versionOffset);
+  return { value, version, asOf: readAsOf(labels, keyIndex), ageMs, ttlMs: Math.max(0, ttlMs), isDegraded: !isFresh };
+}
