@@ -125,7 +125,7 @@ func (c *nodeCommand) Run(ctx context.Context, access *accessFlags) (err error) 
 		}
 		options.Faults, options.Clock = source, fault.NewHostClock(c.Name, source)
 		options.FileSystem = fault.WrapFileSystem(fault.ShrinkDisk(vfs.Default, options.DataDirectory, source), c.Name, source)
-		go source.Poll(ctx)
+		go source.Poll(ctx, c.Name)
 	}
 	if c.ExitWithStdin {
 		go func() {
@@ -136,7 +136,7 @@ func (c *nodeCommand) Run(ctx context.Context, access *accessFlags) (err error) 
 	processMetrics := prometheus.NewRegistry()
 	options.ProcessMetrics = prometheus.Gatherers{processMetrics}
 	processMetrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	go node.TuneGarbageCollector(ctx, self.Role, cmp.Or(options.Config, config.Default()).Cache.MaxMemory)
+	go node.TuneGarbageCollector(ctx, self, cmp.Or(options.Config, config.Default()).Cache.MaxMemory)
 	// Once the file has been replaced, the path that the kernel reports can be that of the old one.
 	executable, err := exec.LookPath(os.Args[0])
 	options.AllowsRestart = err == nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
@@ -45,7 +46,7 @@ func TestOnlyChangesAreSentAtOnce(t *testing.T) {
 		c := startTree(t)
 		require.InDelta(t, 50, c.startWithLongIntervals("busy", "a", c.source).countAdvances(), 1)
 		leaf := c.startWithLongIntervals("lower", "other", c.startWithLongIntervals("upper", "other", c.first))
-		const idleInterval = 120 * time.Millisecond
+		const idleInterval = freshness.WatermarkInterval
 		require.InDelta(t, int(time.Second/idleInterval), leaf.countAdvances(), 1)
 		for range 1000 {
 			time.Sleep(3 * time.Millisecond)
@@ -68,7 +69,7 @@ func TestDemandPassesThroughEveryHop(t *testing.T) {
 		leaf.tracker.RequestPosition(freshness.MaxCommitIndex)
 		require.InDelta(t, 50, leaf.countAdvances(), 2)
 		time.Sleep(time.Second)
-		require.Less(t, leaf.countAdvances(), 10, "a position that the source never reaches must not be demanded for good")
+		require.InDelta(t, 10, leaf.countAdvances(), 1, "a position that the source never reaches must not be demanded for good")
 	})
 }
 
@@ -87,7 +88,7 @@ func TestIdleStreamEjectsWithinHalfTheTightestBudget(t *testing.T) {
 
 func TestLargeFramesNeedNoLongerLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// The log holds 10 ms of changes, and a watermark is due every 40 ms.
+		// The log holds 10 ms of changes, and a watermark is due every 100 ms.
 		c := &tree{t: t, network: simnet.New(), logBytes: 12_000}
 		source, r := c.newRelay("source", 1), c.newRelay("replica", 0)
 		testenv.Serve(t, source.env, func(ctx context.Context) error {
@@ -100,7 +101,37 @@ func TestLargeFramesNeedNoLongerLog(t *testing.T) {
 		follower := c.newFollower(r, stream.ResetToPosition, source)
 		testenv.Serve(t, r.env, follower.Run)
 		time.Sleep(time.Second)
-		require.InDelta(t, 25, r.countAdvances(), 1)
+		require.InDelta(t, 10, r.countAdvances(), 1)
 		require.EqualValues(t, 1, r.resetCount.Load())
+	})
+}
+
+func TestPaceFollowsTheReadersThroughEveryHop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		leaf := c.newRelay("cache", 0)
+		leaf.env.Self.Role = topology.RoleCache
+		leaf.follower = c.newFollower(leaf, stream.ResetToPosition, c.first)
+		leaf.follower.Request.NeedsEveryTick = true
+		testenv.Serve(t, leaf.env, leaf.follower.Run)
+		requirePace := func(pace freshness.Pace, advanceCount int, maxAge time.Duration) {
+			t.Helper()
+			require.Equal(t, max(pace, freshness.PaceRead), c.source.tracker.GetPace(c.source.env.Clock.Now()))
+			require.InDelta(t, advanceCount, leaf.countAdvances(), 1)
+			for range 100 {
+				time.Sleep(3 * time.Millisecond)
+				require.Less(t, leaf.computeAge(), maxAge)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		requirePace(freshness.PaceIdle, 10, 130*time.Millisecond)
+		leaf.tracker.RequestPace(freshness.PaceRead, leaf.env.Clock.Now(), 3*time.Second)
+		time.Sleep(20 * time.Millisecond)
+		requirePace(freshness.PaceRead, 50, 130*time.Millisecond)
+		leaf.tracker.RequestPace(freshness.PaceTight, leaf.env.Clock.Now(), 3*time.Second)
+		time.Sleep(20 * time.Millisecond)
+		requirePace(freshness.PaceTight, 50, 70*time.Millisecond)
+		time.Sleep(10 * time.Second)
+		requirePace(freshness.PaceIdle, 10, 130*time.Millisecond)
 	})
 }

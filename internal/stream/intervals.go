@@ -2,13 +2,15 @@ package stream
 
 import (
 	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
 const (
-	// Two watermarks are the stream's budget over idleIntervalDivisor apart, within these limits.
+	// At freshness.PaceTight, two watermarks are the stream's budget over idleIntervalDivisor apart, within these limits.
 	idleIntervalDivisor = 100
 	minIdleInterval     = 10 * time.Millisecond
-	maxIdleInterval     = 120 * time.Millisecond
+	maxIdleInterval     = freshness.WatermarkInterval
 	// keepAliveInterval separates the frames of a stream that has no new watermark.
 	keepAliveInterval = 150 * time.Millisecond
 	// After stallTimeout without a frame a Follower looks for another upstream, and after idleTimeout it

@@ -98,18 +98,24 @@ type probe struct {
 	writeDelay time.Duration
 	// demandedIndex is that of a freshness.Demand, or zero.
 	demandedIndex freshness.CommitIndex
+	pace          freshness.Pace
 }
+
+// tagPaceReduction carries how far probe.pace is below freshness.PaceTight, which a subscriber without it expects.
+const tagPaceReduction codec.Tag = 1
 
 func (p *probe) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, p.sentAt), p.writeDelay)
-	return codec.EndFields(codec.AppendUint(buffer, p.demandedIndex))
+	buffer = codec.AppendUint(buffer, p.demandedIndex)
+	return codec.EndFields(codec.AppendUintField(buffer, tagPaceReduction, uint64(freshness.PaceTight-p.pace)))
 }
 
 func decodeProbe(payload []byte) (p probe, err error) {
 	decoder := codec.NewDecoder(payload)
 	p.sentAt, p.writeDelay = clock.Time(decoder.ReadUint()), decoder.ReadDuration()
 	p.demandedIndex = freshness.ReadIndex(&decoder)
-	decoder.SkipFields()
+	reduction := min(decoder.ReadFields().GetUint(tagPaceReduction), uint64(freshness.PaceTight))
+	p.pace = freshness.PaceTight - freshness.Pace(reduction)
 	return p, decoder.Finish()
 }
 

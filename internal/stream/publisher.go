@@ -32,6 +32,8 @@ const (
 	throttleNoticeDelay = 50 * time.Millisecond
 	// subscriberTimeout ends a subscription whose probes have stopped, as they do when it no longer reads.
 	subscriberTimeout = 30 * time.Second
+	// paceDuration is how long the pace of a probe is passed on. Half of it covers the next probe.
+	paceDuration = 3 * idleProbeInterval
 )
 
 // Feed is a dataset that can be subscribed to.
@@ -164,7 +166,8 @@ func (s *publication) run(ctx context.Context) error {
 	_, payload, err := s.conn.ReadKnownFrame(lastKind)
 	request, sentAt, decodeErr := decodeRequest(payload)
 	s.request, err = request, cmp.Or(err, decodeErr)
-	s.probe.Store(&receivedProbe{probe: probe{sentAt: sentAt}, receivedAt: s.Clock.Now()})
+	// A new subscriber can need a watermark from after its dial.
+	s.probe.Store(&receivedProbe{probe: probe{sentAt: sentAt, pace: freshness.PaceTight}, receivedAt: s.Clock.Now()})
 	go s.receiveProbes(watchdog)
 	if err != nil {
 		return err
@@ -204,9 +207,12 @@ func (s *publication) receiveProbes(watchdog *time.Timer) {
 			s.conn.CloseWithCause(err)
 			return
 		}
-		s.probe.Store(&receivedProbe{probe: received, receivedAt: s.Clock.Now()})
+		previous := s.probe.Swap(&receivedProbe{probe: received, receivedAt: s.Clock.Now()})
 		if received.demandedIndex > 0 {
 			s.demand.Store(freshness.NewDemand(received.demandedIndex))
+		} else if received.pace > previous.pace {
+			// This only wakes sendUpdates.
+			s.demand.Store(s.demand.Load())
 		}
 		s.delayUpdates.Do(s.updateSubscriberDelay)
 		watchdog.Reset(subscriberTimeout)

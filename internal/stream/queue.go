@@ -17,7 +17,7 @@ const (
 	// maxLaggedQueueBytes replaces maxQueueBytes under an injected lag, which holds that long a stream.
 	maxLaggedQueueBytes = 2 << 30
 	eventOverheadBytes  = 128
-	// maxMergedBytes bounds the updates that are applied as one. An applier that waits for a lock or a
+	// Updates are applied as one up to maxMergedBytes. An applier that waits for a lock or a
 	// processor then pays for that wait once, and not once a frame, so it keeps up under read overload.
 	maxMergedBytes = 256 << 10
 )
@@ -69,7 +69,8 @@ func (q *eventQueue) push(added event, wait time.Duration) {
 	defer q.mutex.Unlock()
 	q.byteCount += len(added.segment.Changes)
 	if len(q.events) > 0 && added.isMergeable() && q.injectedLag.Load() == 0 {
-		if last := &q.events[len(q.events)-1]; last.isMergeable() && len(last.segment.Changes)+len(added.segment.Changes) <= maxMergedBytes {
+		if last := &q.events[len(q.events)-1]; last.isMergeable() &&
+			max(len(last.segment.Changes), len(added.segment.Changes)) < maxMergedBytes {
 			last.segment.Through, last.segment.Changes = added.segment.Through, append(last.segment.Changes, added.segment.Changes...)
 			// As in freshness.History, a repeated watermark never gets younger.
 			if added.watermark.Moment > last.watermark.Moment && added.watermark.ID != last.watermark.ID {

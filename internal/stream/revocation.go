@@ -77,7 +77,7 @@ func (s *publication) sendRevocations(revoked <-chan struct{}) {
 func (s *subscription) receiveRevocation(now clock.Time) {
 	if s.hasAge {
 		s.host.Validity.Revocations.RevokeWatermarks(now)
-		s.discardWatermarks(s.host.Validity.getCutoff(), now)
+		s.discardWatermarks(s.host.Validity.getCutoff())
 	}
 }
 

@@ -22,8 +22,6 @@ import (
 const (
 	// minDemandInterval separates two demands on one subscription.
 	minDemandInterval = time.Millisecond
-	// The receiver answers a frame with a probe once probeInterval has passed, so probes need no timer.
-	probeInterval = 200 * time.Millisecond
 	// maxSegmentBytes is above the size of any transaction.
 	maxSegmentBytes = 2 * wire.MaxPayloadBytes
 	// lagCheckDelay is how long after a connect or a full queue an upstream's age is not judged.
@@ -43,9 +41,11 @@ type subscription struct {
 	probeRequests chan struct{}
 
 	// These belong to the receiver.
-	conn     *wire.Conn
-	clock    *upstreamClock
-	probedAt clock.Time
+	conn  *wire.Conn
+	clock *upstreamClock
+	// arrivalAge is that of the watermark lastWatermarkID, and probedAge was the arrivalAge at the receiver's last probe.
+	lastWatermarkID       uint64
+	arrivalAge, probedAge time.Duration
 	// nextFrom is where the next segment must start.
 	nextFrom        freshness.CommitIndex
 	upstreamLineage freshness.Lineage
@@ -56,6 +56,7 @@ type subscription struct {
 	// spool exists from the start of a reset until the queue has taken the changes that followed it.
 	spool *spool
 
+	lastProbe      atomic.Pointer[probe]
 	receiverStatus atomic.Pointer[receiverStatus]
 	isThrottled    atomic.Bool
 	isConnected    atomic.Bool
@@ -121,8 +122,9 @@ func (s *subscription) run(ctx context.Context, upstream topology.Node, request 
 	if s.host.OnConnected != nil {
 		s.host.OnConnected(upstream)
 	}
-	s.probedAt = s.host.Clock.Now()
-	err = s.conn.Write(kindRequest, func(buffer []byte) []byte { return request.appendTo(buffer, s.probedAt) })
+	sentAt := s.host.Clock.Now()
+	s.lastProbe.Store(&probe{sentAt: sentAt, pace: freshness.PaceTight})
+	err = s.conn.Write(kindRequest, func(buffer []byte) []byte { return request.appendTo(buffer, sentAt) })
 	go s.sendDemands(ctx)
 	for err == nil {
 		err = s.receiveFrame()
@@ -141,21 +143,19 @@ func (s *subscription) sendDemands(ctx context.Context) {
 				return
 			}
 		}
+		_, paceRaised := s.Tracker.WatchPaceRaise()
+		if s.selectPace(s.host.Clock.Now()) > s.lastProbe.Load().pace && s.sendProbe(0) != nil {
+			return
+		}
 		select {
 		case <-s.conn.Closed():
 			return
 		case <-changed:
+		case <-paceRaised:
 		case <-s.probeRequests:
 			_ = s.sendProbe(0) // A failure closes the connection.
 		}
 	}
-}
-
-func (s *subscription) sendProbe(demandedIndex freshness.CommitIndex) error {
-	return s.conn.Write(kindProbe, func(buffer []byte) []byte {
-		sent := probe{sentAt: s.host.Clock.Now(), writeDelay: s.host.GetWriteDelay(), demandedIndex: demandedIndex}
-		return sent.appendTo(buffer)
-	})
 }
 
 func (s *subscription) receiveFrame() error {
@@ -197,8 +197,8 @@ func (s *subscription) receiveFrame() error {
 		latest.watermark = reported
 	}
 	s.receiverStatus.Store(&latest)
-	if err == nil && now.Sub(s.probedAt) >= probeInterval {
-		s.probedAt, err = now, s.sendProbe(0)
+	if err == nil {
+		err = s.probeIfDue(reported, now)
 	}
 	return err
 }

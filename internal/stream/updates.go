@@ -15,82 +15,129 @@ import (
 )
 
 const (
-	// A busy subscription that has caught up reads the log once a tick, and sends what it has read with its next
-	// watermark, unless it has Request.NeedsEveryTick.
-	// A tick lasts one frameInterval for each subscribersPerInterval subscribers of the node, up to
-	// maxTickInterval (journal/gateways.md).
+	// A subscription that has caught up reads the log at most once a tick. A tick lasts one frameInterval for each
+	// subscribersPerInterval subscribers of the node, up to maxTickInterval (journal/gateways.md).
 	frameInterval          = 4 * time.Millisecond
 	subscribersPerInterval = 10
 	maxTickInterval        = 12 * frameInterval
-	// Watermarks are at least minIdleTickCount ticks apart, and at most maxIdleTickCount if changes wait for them.
+	// Watermarks are at least minIdleTickCount ticks apart, and at most maxIdleTickCount at freshness.PaceTight.
 	minIdleTickCount = 2
 	maxIdleTickCount = 5
 )
 
-func (s *publication) computeIntervals() (tick, idle time.Duration) {
-	tick = min(time.Duration(1+s.CountSubscribers()/subscribersPerInterval)*frameInterval, maxTickInterval)
-	idle = min(max(s.request.Budget/idleIntervalDivisor, minIdleInterval, minIdleTickCount*tick), maxIdleInterval)
-	if !s.request.NeedsEveryTick {
-		tick = max(tick, idle/maxIdleTickCount)
-	}
-	return tick, idle
+// schedule is how a subscription is served at one freshness.Pace.
+type schedule struct {
+	tick time.Duration
+	// watermarkInterval separates two watermarks. changeInterval separates two frames of changes between those, and is
+	// zero if there are none.
+	watermarkInterval, changeInterval time.Duration
+	// skipsTimer says that an early change is read with the next one, or with the next watermark. A timer would cost
+	// more than the wakeups that it saves, unless many subscriptions share it.
+	skipsTimer bool
 }
 
-// sendUpdates sends a frame for changes that are due, for a demanded position, for the first watermark of
-// each idle interval, and otherwise only to show that the connection works.
+func (s *publication) computeSchedule(pace freshness.Pace) schedule {
+	tick := min(time.Duration(1+s.CountSubscribers()/subscribersPerInterval)*frameInterval, maxTickInterval)
+	tight := min(max(s.request.Budget/idleIntervalDivisor, minIdleInterval, minIdleTickCount*tick), maxIdleInterval)
+	computed := schedule{tick: tick, watermarkInterval: maxIdleInterval}
+	if pace == freshness.PaceTight {
+		computed.watermarkInterval = tight
+	}
+	switch {
+	case pace > freshness.PaceIdle && s.request.NeedsEveryTick:
+		computed.changeInterval = tick
+	case pace > freshness.PaceIdle && 2*tight <= computed.watermarkInterval:
+		computed.changeInterval = tight
+	default:
+		computed.tick, computed.skipsTimer = max(tick, tight/maxIdleTickCount), tick == frameInterval
+	}
+	return computed
+}
+
+// watermarkPacer selects the watermarks that cause a frame. It counts in their own time, because a timer at each hop
+// would add an interval of age at each hop.
+type watermarkPacer struct {
+	latest freshness.Moment
+	isDue  bool
+}
+
+// observeMoment selects the first watermark of each interval, and any that upstream has already paced.
+func (p *watermarkPacer) observeMoment(moment freshness.Moment, interval time.Duration) {
+	period := freshness.Moment(interval)
+	p.isDue = p.isDue || moment/period != p.latest/period || moment > p.latest+period*3/4
+	p.latest = moment
+}
+
+// sendUpdates sends a frame for changes that are due, for a demanded position, for a watermark that is due, and
+// otherwise only to show that the connection works.
 func (s *publication) sendUpdates(ctx context.Context) error {
 	timer := time.NewTimer(keepAliveInterval)
 	defer timer.Stop()
 	var keepAliveAt, tickAt time.Time
-	var sentPeriod freshness.Moment
+	var watermarks watermarkPacer
 	for pending := &s.pending; ctx.Err() == nil; {
 		// A feed that was replaced or withdrawn stops being served.
 		if feed, err := s.FindFeed(&s.request); err != nil || feed.GetTracker() != s.tracker {
 			return errors.Join(err, fmt.Errorf("dataset=%q is no longer served", s.request.Dataset))
 		}
+		watermarkChanged := s.tracker.WatchWatermarks()
 		progress, progressChanged := s.tracker.Watch()
 		hasAdvanced := progress.Position > pending.Through
 		requested, demandChanged := s.demand.Watch()
-		isDemanded := requested.IsOpenAt(pending.From)
+		isDemanded, probe := requested.IsOpenAt(pending.From), s.probe.Load()
 		if isDemanded {
 			s.tracker.RequestPosition(requested.Index)
 		}
+		s.tracker.RequestPace(probe.pace, probe.receivedAt, paceDuration)
+		planned := s.computeSchedule(probe.pace)
+		watermarks.observeMoment(progress.GetNominalMoment(), planned.watermarkInterval)
 		// Waiting before a frame, and not after one, spares a stream with few changes a wakeup.
-		if hasAdvanced && !isDemanded && time.Now().Before(tickAt) {
-			waitForEvent(ctx, timer, tickAt, nil, demandChanged)
+		if hasAdvanced && !isDemanded && !watermarks.isDue && time.Now().Before(tickAt) {
+			if planned.skipsTimer && tickAt.Before(keepAliveAt) {
+				waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)
+			} else {
+				waitForEvent(ctx, timer, tickAt, watermarkChanged, demandChanged)
+			}
 			continue
 		}
 		if err := s.partition.extendSegment(pending, progress.Position); err != nil {
 			return err
 		}
-		isBehind := pending.Through < progress.Position
+		isBehind, byteCount := pending.Through < progress.Position, len(pending.Changes)
 		s.hasCaughtUp = s.hasCaughtUp || !isBehind
-		tickInterval, idleInterval := s.computeIntervals()
-		// Periods of the watermark's own time, unlike a timer, pass on at once what upstream has already paced.
-		period := progress.GetNominalMoment() / freshness.Moment(idleInterval)
-		areChangesDue := len(pending.Changes) >= targetFrameBytes || len(pending.Changes) > 0 && s.request.NeedsEveryTick
-		switch {
-		case isBehind || areChangesDue || isDemanded && pending.Through > pending.From || period != sentPeriod || !time.Now().Before(keepAliveAt):
-			// A stream that lacks bandwidth repeats a watermark until it has reached it, so its subscriber measures the lag.
-			holdsWatermark := isBehind && s.throttle != nil && s.watermark.Index > pending.From
-			if !holdsWatermark {
-				s.watermark = progress.Newest
-			}
-			if err := s.sendPending(ctx, holdsWatermark); err != nil {
+		areChangesDue := byteCount >= targetFrameBytes || byteCount > 0 && planned.changeInterval > 0
+		isDue := isBehind || areChangesDue || isDemanded && pending.Through > pending.From || watermarks.isDue ||
+			!time.Now().Before(keepAliveAt)
+		if isDue {
+			if err := s.sendProgress(ctx, progress); err != nil {
 				return err
 			}
-			if err := s.sendOtherWatermark(progress.Unverified); err != nil {
-				return err
-			}
-			sentPeriod, keepAliveAt = period, time.Now().Add(keepAliveInterval)
-		case !hasAdvanced:
-			waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)
+			watermarks.isDue, keepAliveAt = false, time.Now().Add(keepAliveInterval)
 		}
 		if hasAdvanced && !isBehind {
-			tickAt = time.Now().Add(watch.ComputeTickDelay(s.Name, tickInterval))
+			if byteCount > 0 {
+				planned.tick = max(planned.tick, planned.changeInterval)
+			}
+			tickAt = time.Now().Add(watch.ComputeTickDelay(s.Name, planned.tick))
+		}
+		if !isBehind {
+			waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)
 		}
 	}
 	return ctx.Err()
+}
+
+// sendProgress sends the pending changes with the watermarks of progress.
+func (s *publication) sendProgress(ctx context.Context, progress *freshness.Progress) error {
+	// A stream that lacks bandwidth repeats a watermark until it has reached it, so its subscriber measures the lag.
+	holdsWatermark := s.pending.Through < progress.Position && s.throttle != nil && s.watermark.Index > s.pending.From
+	if !holdsWatermark {
+		s.watermark = progress.Newest
+	}
+	if err := s.sendPending(ctx, holdsWatermark); err != nil {
+		return err
+	}
+	return s.sendOtherWatermark(progress.Unverified)
 }
 
 func waitForEvent(ctx context.Context, timer *time.Timer, deadline time.Time, progressChanged, demandChanged <-chan struct{}) {

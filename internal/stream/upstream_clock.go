@@ -74,7 +74,7 @@ func (s *subscription) convertEcho(echo freshness.Echo, now clock.Time) freshnes
 		s.host.Validity.Freezes.CheckEcho(echo, now)
 	}
 	if detectedAt := s.host.Validity.getCutoff(); detectedAt != s.discardedAt {
-		s.discardWatermarks(detectedAt, now)
+		s.discardWatermarks(detectedAt)
 	}
 	if probedAt <= s.discardedAt {
 		return freshness.UnknownMoment
@@ -87,8 +87,8 @@ func (s *subscription) convertEcho(echo freshness.Echo, now clock.Time) freshnes
 }
 
 // discardWatermarks lets the Tracker accept a known watermark again, with its true age, and makes the next probe due.
-func (s *subscription) discardWatermarks(detectedAt freshness.Moment, now clock.Time) {
-	s.discardedAt, s.hasAge, s.probedAt = detectedAt, false, now.Add(-probeInterval)
+func (s *subscription) discardWatermarks(detectedAt freshness.Moment) {
+	s.discardedAt, s.hasAge = detectedAt, false
 	position := s.getReceivedPosition()
 	s.queue.push(event{kind: kindUpdate, segment: change.Segment{From: position, Through: position},
 		voidsWatermarks: true}, 0)

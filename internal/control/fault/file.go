@@ -31,7 +31,7 @@ const (
 
 	// Polling only wakes connections that are blocked in a node without any other activity.
 	partitionedPollInterval = 5 * time.Millisecond
-	pollInterval            = 250 * time.Millisecond
+	pollInterval            = 200 * time.Millisecond
 )
 
 type stateFile struct {
@@ -142,7 +142,7 @@ func (s *FileSource) loadState() error {
 }
 
 // Poll looks for a new State until ctx ends.
-func (s *FileSource) Poll(ctx context.Context) {
+func (s *FileSource) Poll(ctx context.Context, nodeName string) {
 	for {
 		state, replaced := s.Watch()
 		interval := pollInterval
@@ -151,7 +151,7 @@ func (s *FileSource) Poll(ctx context.Context) {
 			interval = min(pollInterval, partitionedPollInterval*time.Duration(1+len(state.Sides)/8))
 		}
 		select {
-		case <-time.After(interval):
+		case <-time.After(watch.ComputeTickDelay(nodeName, interval)):
 		case <-replaced:
 		case <-ctx.Done():
 			return

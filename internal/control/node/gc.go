@@ -17,7 +17,7 @@ const (
 	minCacheGarbageBytes = 8 << 20
 	// runtimeMinHeapBytes is the smallest heap to which the runtime applies the GC percentage.
 	runtimeMinHeapBytes = 4 << 20
-	gcTuningInterval    = 250 * time.Millisecond
+	gcTuningInterval    = 200 * time.Millisecond
 )
 
 // TuneGarbageCollector adjusts the process's GC percentage to its live heap until ctx ends. It keeps
@@ -25,7 +25,8 @@ const (
 //
 // Go's default lets garbage grow as large as the live heap. That collects a small heap many times a
 // second under load, and doubles the memory of a cache, a view builder or a gateway, whose heap is large but cheap to mark.
-func TuneGarbageCollector(ctx context.Context, role topology.Role, cacheMemoryBytes int64) {
+func TuneGarbageCollector(ctx context.Context, self topology.Node, cacheMemoryBytes int64) {
+	role := self.Role
 	if hostBytes := hostmemory.GetLimit(); role == topology.RoleView && os.Getenv("GOMEMLIMIT") == "" {
 		// All of a builder's memory is in the heap, so its garbage then never exhausts the host.
 		debug.SetMemoryLimit(hostBytes - hostBytes/16)
@@ -35,7 +36,8 @@ func TuneGarbageCollector(ctx context.Context, role topology.Role, cacheMemoryBy
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	var allocatedBytes uint64
-	for appliedPercent := 0; watch.Sleep(ctx, gcTuningInterval); allocatedBytes = samples[1].Value.Uint64() {
+	appliedPercent := 0
+	for ; watch.WaitForTick(ctx, self.Name, gcTuningInterval); allocatedBytes = samples[1].Value.Uint64() {
 		metrics.Read(samples)
 		liveBytes := samples[0].Value.Uint64()
 		percent := computeGCPercent(role, uint64(cacheMemoryBytes), liveBytes, samples[1].Value.Uint64()-allocatedBytes)

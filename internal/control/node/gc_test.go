@@ -19,7 +19,7 @@ func TestOnlyViewBuilderLimitsItsHeapToTheHost(t *testing.T) {
 	getMemoryLimit := func(role topology.Role, variable string) int64 {
 		t.Setenv("GOMEMLIMIT", variable)
 		debug.SetMemoryLimit(math.MaxInt64)
-		TuneGarbageCollector(ctx, role, 0)
+		TuneGarbageCollector(ctx, topology.Node{Role: role}, 0)
 		return debug.SetMemoryLimit(-1)
 	}
 	limitBytes := getMemoryLimit(topology.RoleView, "")

@@ -1,15 +1,18 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
 	"maps"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/store/atomicfile"
+	"github.com/betterfield/freshpath/internal/store/memoryfile"
 )
 
 const (
@@ -39,10 +42,24 @@ func (n *node) loadMoments() {
 	}
 }
 
+// saveMoments overwrites the file with one system call, which the death of the process does not interrupt.
 func (n *node) saveMoments(ctx context.Context) {
-	for saved := n.env.SavedWatermarks.LoadAll(); watch.Sleep(ctx, momentSaveInterval); {
+	file, err := n.env.VolatileFileSystem.OpenReadWrite(n.getMomentPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return
+	}
+	defer func() { _ = file.Close() }()
+	fileBytes := 0
+	if info, err := file.Stat(); err == nil {
+		fileBytes = int(info.Size())
+	}
+	for saved := n.env.SavedWatermarks.LoadAll(); watch.WaitForTick(ctx, n.env.Self.Name, momentSaveInterval); {
 		if newest := n.env.SavedWatermarks.LoadAll(); !maps.Equal(newest, saved) {
-			_, saved = atomicfile.WriteJSON(n.env.VolatileFileSystem, n.getMomentPath(), newest), newest
+			content, _ := json.Marshal(newest) // Strings and numbers cannot fail.
+			// Spaces replace the end of a longer content.
+			fileBytes = max(fileBytes, len(content))
+			content = append(content, bytes.Repeat([]byte(" "), fileBytes-len(content))...)
+			_, saved = memoryfile.WriteAt(file, content, 0), newest
 		}
 	}
 }

@@ -70,7 +70,7 @@ func NewAuthority(store *Store, database Database) *Authority {
 // Run adopts each new version of the row until ctx ends. On the leader it also writes the member's
 // Document while that is newer: in a new cluster, after a forced topology, and after a lost row.
 func (a *Authority) Run(ctx context.Context) {
-	for watch.Sleep(ctx, pollInterval) {
+	for watch.WaitForTick(ctx, a.store.env.Self.Name, pollInterval) {
 		// A failure is retried at the next poll, and a follower's always is errRetryable.
 		_ = a.applyChange(ctx, &Change{}, 0)
 	}

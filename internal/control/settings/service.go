@@ -11,6 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -33,8 +34,8 @@ const (
 )
 
 const (
-	// watchDuration is also what each hop adds to the age of a node's settings.
-	watchDuration = 250 * time.Millisecond
+	// watchDuration is the longest that a watch is held, and what each hop adds to the age of a node's settings.
+	watchDuration = 300 * time.Millisecond
 	// maxCurrentAge is the age of its settings above which a node's followers look for another.
 	maxCurrentAge = 3 * time.Second
 )
@@ -118,7 +119,7 @@ func (s *Service) serveWatch(ctx context.Context, caller wire.Hello, payload []b
 		_ = s.Store.addPendingRevocations(request.pendingHashes) // The next comparison repeats a failed save.
 	}
 	receivedAt := env.Clock.Now()
-	ctx, cancel := context.WithTimeout(ctx, watchDuration)
+	ctx, cancel := context.WithTimeout(ctx, watch.ComputeTickDelay(env.Self.Name, watchDuration))
 	defer cancel()
 	for {
 		// These are loaded first, so that they never vouch for an earlier Document.

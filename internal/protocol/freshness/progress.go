@@ -10,7 +10,8 @@ import (
 
 // holdBack is how far a held-back watermark trails the newest one. It covers the difference between
 // the moments at which the caches of a region, and their views, learn an index.
-const holdBack = 100 * time.Millisecond
+// It is a little below WatermarkInterval, so that jitter does not double it.
+const holdBack = 95 * time.Millisecond
 
 // maxHistoryLength bounds each watermark list of a History.
 const maxHistoryLength = 256

@@ -24,11 +24,18 @@ type Tracker struct {
 	position *watch.Value[CommitIndex]
 	demand   *watch.Value[Demand]
 	lineage  atomic.Pointer[Lineage]
+	// moment is the Progress.GetNominalMoment.
+	moment       *watch.Value[Moment]
+	paceEnds     paceRequests
+	paceRaisedAt *watch.Value[Moment]
 }
 
 // NewTracker returns a Tracker at position, with an unknown age.
 func NewTracker(position CommitIndex) *Tracker {
-	t := &Tracker{progress: watch.NewValue(&Progress{}), position: watch.NewValue(CommitIndex(0)), demand: watch.NewValue(Demand{})}
+	t := &Tracker{
+		progress: watch.NewValue(&Progress{}), position: watch.NewValue(CommitIndex(0)), demand: watch.NewValue(Demand{}),
+		moment: watch.NewValue(UnknownMoment), paceRaisedAt: watch.NewValue(UnknownMoment),
+	}
 	t.Advance(position, Watermark{})
 	return t
 }
@@ -38,6 +45,12 @@ func (t *Tracker) Load() *Progress { return t.progress.Load() }
 
 // Watch returns the current Progress and a channel that is closed when it changes.
 func (t *Tracker) Watch() (*Progress, <-chan struct{}) { return t.progress.Watch() }
+
+// WatchWatermarks returns a channel that is closed when the Progress has a new watermark.
+func (t *Tracker) WatchWatermarks() <-chan struct{} {
+	_, changed := t.moment.Watch()
+	return changed
+}
 
 // Advance records that every change through position is applied and readable, and adds watermark.
 // Either may be zero. A watermark above the position takes effect when the position reaches it.
@@ -52,6 +65,9 @@ func (t *Tracker) Advance(position CommitIndex, watermark Watermark) {
 	}
 	if progress.Position != t.position.Load() {
 		t.position.Store(progress.Position)
+	}
+	if moment := progress.GetNominalMoment(); moment != t.moment.Load() {
+		t.moment.Store(moment)
 	}
 }
 
@@ -88,6 +104,7 @@ func (t *Tracker) DiscardWatermarks() {
 	defer t.mutex.Unlock()
 	t.history = History{progress: Progress{Position: t.history.progress.Position}}
 	t.progress.Store(new(t.history.GetProgress()))
+	t.moment.Store(UnknownMoment)
 }
 
 // GetOldestIndex returns that of the oldest recent watermark, which is some seconds old, or zero.

@@ -22,8 +22,9 @@ const (
 	activeUpdateInterval = 50 * time.Millisecond
 	idleUpdateInterval   = 500 * time.Millisecond
 	// A demand is repeated, as a probe, after busyProbeInterval while a call is open, or after keepAliveInterval.
-	busyProbeInterval = 100 * time.Millisecond
-	keepAliveInterval = 5 * time.Second
+	busyProbeInterval        = 100 * time.Millisecond
+	keepAliveInterval        = 5 * time.Second
+	gatewayKeepAliveInterval = time.Second
 	// After a class has run out of tokens, its reads are refused by the cache for shortageDuration, and
 	// wait for no grant for exhaustionDuration.
 	shortageDuration   = 25 * time.Millisecond
@@ -170,6 +171,7 @@ func (c *Client) updateDemands(now time.Time) {
 			l.conn.CloseWithCause(errSilentUpstream)
 		} else if l.isRecalled || demand.returnedCount > 0 || len(demand.limits) > 0 || now.Sub(l.lastDemandAt) >= c.computeProbeInterval(l, now) {
 			demand.sentAt = c.env.Clock.Now()
+			demand.isKeepAlive = !l.lastDemandAt.IsZero() && now.After(c.activeUntil)
 			l.sendDemand(demand, now)
 		}
 	}

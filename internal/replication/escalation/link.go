@@ -97,6 +97,8 @@ func (c *Client) computeProbeInterval(l *link, now time.Time) time.Duration {
 		return busyProbeInterval
 	case !l.isResponsive(now) || l.reportedAge > healthyAge && l.reportedAge <= maxSettingsAge:
 		return idleUpdateInterval
+	case c.env.Self.Role == topology.RoleGateway:
+		return gatewayKeepAliveInterval
 	default:
 		return keepAliveInterval
 	}
@@ -156,6 +158,7 @@ func (c *Client) receiveFrame(l *link, kind wire.Kind, payload []byte) error {
 			granted.count += int(min(grant.count, math.MaxInt32))
 			granted.receivedCount += grant.count
 		}
+		decoder.SkipFields()
 		close(c.granted)
 		c.granted = make(chan struct{})
 		return decoder.Finish()

@@ -45,13 +45,12 @@ type tokenCount struct {
 	count uint64
 }
 
-// appendCounts ends a frame.
 func appendCounts(buffer []byte, counts []tokenCount) []byte {
 	buffer = codec.AppendUint(buffer, len(counts))
 	for _, entry := range counts {
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, entry.class), entry.count)
 	}
-	return codec.EndFields(buffer)
+	return buffer
 }
 
 func readCounts(decoder *codec.Decoder) []tokenCount {
@@ -59,7 +58,6 @@ func readCounts(decoder *codec.Decoder) []tokenCount {
 	for count := decoder.ReadBoundedUint(maxClassCount); count > 0 && !decoder.IsMalformed(); count-- {
 		counts = append(counts, tokenCount{class: decoder.ReadString(), count: decoder.ReadBoundedUint(math.MaxInt64)})
 	}
-	decoder.SkipFields()
 	return counts
 }
 
@@ -70,16 +68,23 @@ type demandFrame struct {
 	readSize int
 	// limits are the cumulative numbers of tokens that the connection asks for.
 	limits []tokenCount
+	// isKeepAlive says that the sender expects no escalation soon.
+	isKeepAlive bool
 }
 
+// tagKeepAlive carries demandFrame.isKeepAlive.
+const tagKeepAlive codec.Tag = 1
+
 func (d *demandFrame) appendTo(buffer []byte) []byte {
-	return appendCounts(codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, d.sentAt), d.returnedCount), d.readSize), d.limits)
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, d.sentAt), d.returnedCount), d.readSize)
+	return codec.EndFields(codec.AppendBoolField(appendCounts(buffer, d.limits), tagKeepAlive, d.isKeepAlive))
 }
 
 func decodeDemand(payload []byte) (demandFrame, error) {
 	decoder := codec.NewDecoder(payload)
 	demand := demandFrame{sentAt: clock.Time(decoder.ReadUint()), returnedCount: int(decoder.ReadBoundedUint(math.MaxInt))}
 	demand.readSize, demand.limits = int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys)), readCounts(&decoder)
+	demand.isKeepAlive = decoder.ReadFields().GetBool(tagKeepAlive)
 	return demand, decoder.Finish()
 }
 

@@ -39,6 +39,11 @@ func (p *Proxy) serveConnection(ctx context.Context, conn *wire.Conn) {
 	})
 	serveFrames(conn, p.client.env.Clock, &p.client.env.ReplyMemory, frameHandlers{
 		serveDemand: func(demand demandFrame) error {
+			if !demand.isKeepAlive {
+				p.client.mutex.Lock()
+				p.client.markActive(time.Now())
+				p.client.mutex.Unlock()
+			}
 			p.sendStatus(conn, statusFrame{isEcho: true, demandSentAt: demand.sentAt})
 			return nil
 		},
@@ -68,9 +73,6 @@ func (p *Proxy) sendStatus(conn *wire.Conn, status statusFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	status.age, status.lacksQuorum = c.computeSourceAge(now), !c.reachesQuorum(now)
-	if status.isEcho {
-		c.markActive(now)
-	}
 	for class, demand := range c.classes {
 		if demand.isShort(now) {
 			status.shortClasses = append(status.shortClasses, class)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
@@ -27,8 +28,10 @@ const (
 	// grantInterval separates two rounds of grants while demand is unmet.
 	grantInterval = 2 * time.Millisecond
 	// reviewInterval separates two checks of the settings, the member's health and the token holders.
-	reviewInterval = 50 * time.Millisecond
-	recallInterval = 250 * time.Millisecond
+	// Without contention for tokens they are idleReviewInterval apart.
+	reviewInterval     = 50 * time.Millisecond
+	idleReviewInterval = 100 * time.Millisecond
+	recallInterval     = 250 * time.Millisecond
 	// recallTimeout closes the connection of a holder that ignores a recall, such as a paused gateway.
 	recallTimeout = 2 * time.Second
 	// idleTimeout closes a connection whose keep-alive frames have stopped.
@@ -108,7 +111,7 @@ func NewServer(env *environment.Environment, findDataset func() (serving.Dataset
 
 // Run grants tokens until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
-	review := time.NewTicker(reviewInterval)
+	review := time.NewTimer(reviewInterval)
 	defer review.Stop()
 	var grantDue <-chan time.Time
 	for {
@@ -125,6 +128,11 @@ func (s *Server) Run(ctx context.Context) error {
 		if isReviewDue {
 			s.updateShare(s.computeShareAge())
 			s.reviewHolders(s.computeAge())
+			interval := idleReviewInterval
+			if s.ledger.isContended() {
+				interval = reviewInterval
+			}
+			review.Reset(watch.ComputeTickDelay(s.env.Self.Name, interval))
 		}
 		if s.mayGrant() {
 			s.sendGrants()
@@ -179,7 +187,9 @@ func (s *Server) sendGrants() {
 		h.unsentGrants = append(h.unsentGrants, tokenCount{class: class, count: uint64(count)})
 	})
 	for _, h := range granted {
-		sendFrame(h.conn, kindGrant, func(buffer []byte) []byte { return appendCounts(buffer, h.unsentGrants) })
+		sendFrame(h.conn, kindGrant, func(buffer []byte) []byte {
+			return codec.EndFields(appendCounts(buffer, h.unsentGrants))
+		})
 		h.unsentGrants = h.unsentGrants[:0]
 	}
 }
@@ -303,6 +313,7 @@ func (s *Server) waitForWatermark(
 	if isSufficient(first) {
 		return
 	}
+	tracker.RequestPace(freshness.PaceTight, s.env.Clock.Now(), activeDuration)
 	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)
 	defer cancel()
 	for progress, changed := tracker.Watch(); !isSufficient(progress); progress, changed = tracker.Watch() {

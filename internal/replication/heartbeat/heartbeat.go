@@ -62,7 +62,7 @@ func sendHeartbeats(ctx context.Context, env *environment.Environment, conn *wir
 			newestProbe.Store(probe)
 		}
 	}()
-	for watch.Sleep(ctx, watch.ComputeTickDelay(env.Self.Name, heartbeatInterval)) {
+	for watch.WaitForTick(ctx, env.Self.Name, heartbeatInterval) {
 		if probe := newestProbe.Load(); probe != nil {
 			// A failure closes the connection, which ends ctx.
 			_ = conn.Write(kindHeartbeat, func(buffer []byte) []byte {
@@ -132,7 +132,7 @@ func receiveFromPeer(ctx context.Context, env *environment.Environment, address 
 	var silentCount atomic.Int32
 	go func() {
 		defer conn.Close()
-		for watch.Sleep(ctx, heartbeatInterval) {
+		for watch.WaitForTick(ctx, env.Self.Name, heartbeatInterval) {
 			if silentCount.Add(1) > maxSilentIntervals || env.Freezes.Upstream.Load() != upstream {
 				env.Freezes.WaitForHeartbeats()
 				return

@@ -37,7 +37,7 @@ import (
 
 const (
 	pollInterval   = 500 * time.Millisecond
-	updateInterval = pollInterval / 2
+	updateInterval = 200 * time.Millisecond
 	// silenceTimeout is twice the time in which a report crosses a region of 200 caches.
 	silenceTimeout = 2500 * time.Millisecond
 	// staleTimeout lets the caches of a shard recover from an outage one after another.
@@ -100,8 +100,6 @@ func (d *Detector) Run(ctx context.Context) {
 	var polling sync.WaitGroup
 	defer polling.Wait()
 	polling.Go(func() { members.RunForEach(ctx, d.env.Topology, d.listNeighbors, d.pollNeighbor) })
-	ticker := time.NewTicker(updateInterval)
-	defer ticker.Stop()
 	var lastPlacement *topology.Map
 	var lastConditions map[string]condition
 	for ctx.Err() == nil {
@@ -118,7 +116,7 @@ func (d *Detector) Run(ctx context.Context) {
 			lastPlacement, lastConditions = placement, conditions
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(watch.ComputeTickDelay(d.env.Self.Name, updateInterval)):
 		case <-changed:
 		case <-exited:
 		case <-ctx.Done():

@@ -28,19 +28,20 @@ const (
 	minRedialDelay = 10 * time.Millisecond
 )
 
-// serveReports holds each poll but the first for pollInterval, or until an exit is reported.
+// serveReports holds each poll but the first until this node's next tick of pollInterval, or until an exit is reported.
 func (d *Detector) serveReports(ctx context.Context, conn *wire.Conn) {
-	// Replies at different times pass a report on sooner than simultaneous ones.
-	holdTime, nextHoldTime := time.Duration(0), rand.N(pollInterval)
-	for _, exited := d.lastExited.Watch(); ; holdTime, nextHoldTime = nextHoldTime, pollInterval {
+	_, exited := d.lastExited.Watch()
+	for isFirst := true; ; isFirst = false {
 		if _, _, err := conn.ReadKnownFrame(kindReports); err != nil {
 			return
 		}
-		receivedAt := d.env.Clock.Now()
+		receivedAt, holdTime := d.env.Clock.Now(), watch.ComputeTickDelay(d.env.Self.Name, pollInterval)
+		if isFirst {
+			holdTime = 0
+		}
 		select {
 		case <-time.After(holdTime):
 		case <-exited:
-			nextHoldTime = rand.N(pollInterval)
 		case <-ctx.Done():
 			return
 		}

@@ -8,6 +8,8 @@ const (
 	actionFinish action = iota
 	// actionWait joins the floor queue.
 	actionWait
+	// actionWaitForPace joins it until the next review.
+	actionWaitForPace
 	actionFill
 	actionEscalate
 	// actionDelegate passes the keys to a current cache. tableState.needsDelegation puts it before the others.
@@ -40,6 +42,8 @@ type readConditions struct {
 	isStreamWithinBudgets bool
 	// isCutOff says that it has stalled and no quorum of the source is reachable, so its position will not advance.
 	isCutOff bool
+	// awaitsTightPace says that it is too old only because its watermarks had the pace of looser budgets.
+	awaitsTightPace bool
 }
 
 // selectAction is the cache's whole read decision.
@@ -55,6 +59,8 @@ func selectAction(s readConditions) action {
 		return actionEscalate
 	case s.isAhead && s.isStreamWithinBudgets && !s.lacksToken && !s.isCutOff:
 		return actionWait
+	case s.awaitsTightPace:
+		return actionWaitForPace
 	default:
 		return actionFinish
 	}

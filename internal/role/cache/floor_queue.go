@@ -61,7 +61,6 @@ func (q *floorQueue) addRead(t *tableRead) {
 	if q.reads = slices.Insert(q.reads, q.countThrough(t.requiredIndex), t); len(q.reads) == 1 {
 		watch.SendSignal(q.added)
 	}
-	t.route.dataset.rows.Tracker.RequestPosition(t.requiredIndex)
 }
 
 func (q *floorQueue) countThrough(position freshness.CommitIndex) int {

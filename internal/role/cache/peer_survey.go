@@ -80,7 +80,7 @@ func (d *dataset) watchLag() {
 			continue
 		}
 		select {
-		case <-time.After(margin + time.Millisecond):
+		case <-time.After(watch.AlignDelay(d.cache.env.Self.Name, margin+time.Millisecond)):
 		case <-d.survey.requests:
 		case <-d.ctx.Done():
 		}

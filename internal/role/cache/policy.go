@@ -22,6 +22,7 @@ func (s *tableState) planAction(current *layout, observed readConditions, cause 
 	observed.isStreamUsable = (s.isOnTarget(s.progress.Newest.Moment) || age <= s.limits.MaxStale) &&
 		s.progress.Position > 0
 	observed.isStreamCurrent = age <= current.currentAge
+	observed.awaitsTightPace = observed.isStreamCurrent && s.awaitsTightPace()
 	// A path whose budget is below the duration of a read must not take the wait from the others.
 	observed.isStreamWithinBudgets = age <= max(current.config.Paths[0].Limits.Budget, min(s.route.Path.Limits.Budget, lookup.MaxDuration))
 	if observed.isCutOff = observed.isAhead && s.route.dataset.isCutOff(s.now); observed.isCutOff && s.route.dataset.view == nil {

@@ -49,6 +49,7 @@ func (d *dataset) loadProgress() *freshness.Progress {
 func (s *tableState) load(current *layout, route *tableRoute, batch *lookup.Batch, now clock.Time) {
 	state := route.dataset.rows.LoadState()
 	*s = tableState{route: route, now: now, limits: route.Path.Limits.TightenBudget(batch.Budget)}
+	route.dataset.requestPace(s.limits.Budget, now)
 	s.progress, s.generation = route.dataset.cache.env.FilterProgress(state.Progress), state.Generation
 	s.status.Index, s.group = state.MinValidFrom, batch.Scope.SelectGroup(route.Index, route.View != nil)
 	if s.settings = current.selectSettings(batch); !s.progress.IsUsableUnder(s.settings) {

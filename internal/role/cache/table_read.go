@@ -85,6 +85,10 @@ func (t *tableRead) takeAction() {
 	case actionWait:
 		p.hasWaitedForFloor.Store(true)
 		d.floors.addRead(t)
+		d.rows.Tracker.RequestPosition(t.requiredIndex)
+	case actionWaitForPace:
+		t.requiredIndex = freshness.MaxCommitIndex
+		d.floors.addRead(t)
 	case actionFill:
 		if !d.queueFills(t) {
 			next = actionFinish

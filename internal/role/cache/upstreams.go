@@ -57,7 +57,7 @@ func computeTier(node topology.Node, region string, slots keyspace.SlotRange) (t
 // trimWindow discards the changes that the upstreams have applied, until the dataset ends.
 func (d *dataset) trimWindow() {
 	var applied freshness.CommitIndex
-	for watch.Sleep(d.ctx, trimInterval) {
+	for watch.WaitForTick(d.ctx, d.cache.env.Self.Name, trimInterval) {
 		isEmpty := d.rows.TrimWindow(applied)
 		if list := d.upstreams.Load(); !isEmpty || len(list.nodes) > 0 && list.peers[0].Address != list.nodes[0].NodeAddress {
 			applied = d.measureUpstreams(lookup.MaxDuration)

@@ -25,7 +25,10 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-const commitInterval = 5 * time.Millisecond
+const (
+	commitInterval    = 5 * time.Millisecond
+	tightPaceDuration = time.Minute
+)
 
 // cluster has two regions, 60 ms apart, of two gateways each. The first also has the source, a head and the caches.
 type cluster struct {
@@ -93,6 +96,8 @@ func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 			started := c.startNode(node.Name, 0)
 			if node.Role == topology.RoleCache {
 				c.caches = append(c.caches, started)
+				// The limits of the tests are those of readers with tight budgets.
+				started.tracker.RequestPace(freshness.PaceTight, started.env.Clock.Now(), tightPaceDuration)
 			}
 		}
 		time.Sleep(15 * time.Second)

@@ -73,6 +73,21 @@ func (c *cluster) countCacheTransfers(duration time.Duration) (count float64) {
 	return count
 }
 
+func TestCachesWithoutTightBudgetsNeedLessTraffic(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		const duration = 10 * time.Second
+		tightCount := c.countCacheTransfers(duration)
+		time.Sleep(tightPaceDuration - 15*time.Second)
+		require.Less(t, c.countCacheTransfers(duration), tightCount/4)
+		c.setLag(gatewayNames, 8*time.Second)
+		require.Less(t, c.countCacheTransfers(duration), tightCount/2, "start of a gateway lag")
+		c.setLag(gatewayNames, 0)
+		time.Sleep(duration)
+		c.PartitionNodes(gatewayNames[:2]...)
+		c.requireFresh(2*time.Second, 1250*time.Millisecond)
+	})
+}
+
 func TestFleetWideFaultsAddNoTraffic(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		const duration = 10 * time.Second

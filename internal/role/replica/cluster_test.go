@@ -188,7 +188,7 @@ func (r *testReplica) countFreshKeys() (freshCount int) {
 		require.Equal(t, version != 0, item.Found)
 		age := item.Moment.ComputeAge(r.cluster.client.Clock.Now())
 		require.GreaterOrEqual(t, age, time.Duration(int(sourcePosition)-int(item.AsOf))*commitInterval)
-		if age < 100*time.Millisecond {
+		if age < freshness.WatermarkInterval+80*time.Millisecond {
 			freshCount++
 		}
 	}

@@ -274,6 +274,7 @@ func TestRestartedMemberWaitsToCatchUp(t *testing.T) {
 		written := commitRequest(c.caches[0], newSet("price:a", "199"))
 		readEscalated := func() lookup.Answer {
 			var batch lookup.Batch
+			batch.Budget = 100 * time.Millisecond
 			batch.AddKey([]byte("price:a"), written.Index)
 			c.caches[0].escalations.Read(t.Context(), &batch, []int{0})
 			return batch.Items[0].Answer

@@ -119,7 +119,7 @@ func (v benchmarkView) applyChanges(b *testing.B, generate rowGenerator, rowCoun
 	ctx, cancel := context.WithCancel(b.Context())
 	var goroutines sync.WaitGroup
 	start = readCPUTime(b)
-	goroutines.Go(func() { v.persister.run(ctx) })
+	goroutines.Go(func() { v.persister.run(ctx, "") })
 	for range segmentCount {
 		require.NoError(b, v.ApplySegment(generateSegment(random, generate, rowCount, v.position)))
 	}

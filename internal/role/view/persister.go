@@ -79,9 +79,9 @@ func (p *persister) recoverState(ctx context.Context) {
 }
 
 // run persists until ctx ends, and then writes the rest of the log.
-func (p *persister) run(ctx context.Context) {
+func (p *persister) run(ctx context.Context, nodeName string) {
 	defer p.directory.CloseLog()
-	for watch.Sleep(ctx, logInterval) {
+	for watch.WaitForTick(ctx, nodeName, logInterval) {
 		if err := p.persistState(ctx); err != nil && ctx.Err() == nil {
 			p.dataset.metrics.diskErrors.Inc()
 			p.logger.Warn("cannot write the view state", "error", err, "retry_after", diskRetryInterval)

@@ -60,7 +60,7 @@ func (w *worker) start(ctx context.Context, fail func(error)) {
 	w.dataset.computeRecentLimit = w.builder.computeRecentLimit
 	w.goroutines.Go(func() {
 		w.persister.recoverState(ctx)
-		w.goroutines.Go(func() { w.persister.run(ctx) })
+		w.goroutines.Go(func() { w.persister.run(ctx, w.builder.env.Self.Name) })
 		follower := streaming.NewFollower(w.builder.env, w.builder.pool, stream.FollowerOptions{
 			Request: stream.Request{
 				Dataset: stream.BaseDataset, Filter: w.dataset.options.BuildInputFilter(),

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,19 +21,21 @@ func (n *Node) runLoop() {
 			panic(cause)
 		}
 	}()
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+	ticks := newTickTimer(n.env.Self.Name)
+	defer ticks.timer.Stop()
 	n.handleTick()
 	for n.lifetime.Err() == nil {
 		n.advance()
+		ticks.scheduleWakeup(n.isSteady())
 		select {
 		case event := <-n.events:
+			ticks.runDueTicks(n.handleTick)
 			event()
 			for count := len(n.events); count > 0 && n.lifetime.Err() == nil; count-- {
 				(<-n.events)()
 			}
-		case <-ticker.C:
-			n.handleTick()
+		case <-ticks.timer.C:
+			ticks.runDueTicks(n.handleTick)
 		case <-n.lifetime.Done():
 		}
 	}

@@ -23,8 +23,9 @@ import (
 
 const (
 	tickInterval = 25 * time.Millisecond
-	// A leader sends heartbeats every 50 ms, and steps down after one to two seconds without a quorum.
-	heartbeatTicks   = 2
+	// A leader sends heartbeats every 100 ms, and with each read index. It steps down after one to two seconds
+	// without a quorum.
+	heartbeatTicks   = 4
 	checkQuorumTicks = 40
 
 	maxMessageBytes     = 1 << 20

@@ -302,7 +302,7 @@ func (t *transport) serveConnection(ctx context.Context, conn *wire.Conn) {
 func (t *transport) serveLane(ctx context.Context, conn *wire.Conn, payload []byte) {
 	n, id := t.node, computeMemberID(conn.Peer.Name)
 	go func() {
-		for watch.Sleep(ctx, keepaliveInterval) {
+		for watch.WaitForTick(ctx, n.env.Self.Name, keepaliveInterval) {
 			_ = conn.Send(kindKeepalive, nil)
 		}
 	}()

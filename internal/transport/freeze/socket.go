@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 // Socket lets other goroutines wait until its one reader has processed the input that has arrived. The reader
@@ -14,6 +15,8 @@ import (
 type Socket struct {
 	*net.TCPConn
 	raw syscall.RawConn
+	// accelerated is TCPConn, without system calls that wake the scheduler's monitor thread.
+	accelerated net.Conn
 	// descriptor is polled without a reference, for which concurrent requests would contend. Once it is
 	// closed, it can be that of another file, and released ends the wait.
 	descriptor int32
@@ -31,9 +34,14 @@ func NewSocket(conn *net.TCPConn) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{TCPConn: conn, raw: raw, readerIdle: watch.NewValue(struct{}{}), released: make(chan struct{})}
+	s := &Socket{
+		TCPConn: conn, raw: raw, accelerated: wire.AccelerateSocket(conn),
+		readerIdle: watch.NewValue(struct{}{}), released: make(chan struct{}),
+	}
 	return s, raw.Control(func(descriptor uintptr) { s.descriptor = int32(descriptor) })
 }
+
+func (s *Socket) Write(data []byte) (int, error) { return s.accelerated.Write(data) }
 
 func (s *Socket) Read(data []byte) (byteCount int, err error) {
 	err = s.raw.Read(func(uintptr) (isDone bool) {
@@ -44,7 +52,7 @@ func (s *Socket) Read(data []byte) (byteCount int, err error) {
 		return hasInput
 	})
 	if err == nil {
-		byteCount, err = s.TCPConn.Read(data)
+		byteCount, err = s.accelerated.Read(data)
 	}
 	if err != nil {
 		s.ReleaseWaiters()

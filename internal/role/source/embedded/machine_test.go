@@ -344,12 +344,12 @@ func TestRequestIDsSurviveHashCollisionsAndAreDiscarded(t *testing.T) {
 func TestTimelineWithholdsExpiry(t *testing.T) {
 	var history timeline
 	for tick := range freshness.CommitIndex(10_000) {
-		now := clock.Time(-time.Hour).Add(time.Duration(tick) * watermarkInterval)
+		now := clock.Time(-time.Hour).Add(time.Duration(tick) * freshness.WatermarkInterval)
 		expired := history.addSample(tick+1, now)
 		if expired == 0 {
-			require.Less(t, time.Duration(tick)*watermarkInterval, retention)
+			require.Less(t, time.Duration(tick)*freshness.WatermarkInterval, retention)
 		} else {
-			require.InDelta(t, retention+sampleInterval/2, time.Duration(tick+1-expired)*watermarkInterval, float64(sampleInterval/2))
+			require.InDelta(t, retention+sampleInterval/2, time.Duration(tick+1-expired)*freshness.WatermarkInterval, float64(sampleInterval/2))
 		}
 		require.LessOrEqual(t, len(history.samples), int(retention/sampleInterval)+1)
 	}

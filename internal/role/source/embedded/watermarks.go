@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
 const (
-	watermarkInterval = 20 * time.Millisecond
-	// confirmationTimeout bounds the confirmations in progress to confirmationTimeout / watermarkInterval.
+	// After a failed confirmation, the next ones have freshness.PaceTight for retryDuration.
+	retryDuration = time.Second
+	// confirmationTimeout bounds the number of confirmations in progress.
 	confirmationTimeout = 5 * time.Second
 	maxUnappliedCount   = 256
 )
@@ -58,21 +60,29 @@ func (q *watermarkQueue) publishProgress() {
 	q.tracker.IssueWatermark(q.position, newest)
 }
 
-// confirmWatermarks starts a confirmation every watermarkInterval, without waiting for earlier ones.
+// confirmWatermarks starts confirmations at the pace of the readers, without waiting for earlier ones.
 func (d *Database) confirmWatermarks(ctx context.Context) error {
 	var confirmations sync.WaitGroup
 	defer confirmations.Wait()
-	ticker := time.NewTicker(watermarkInterval)
-	defer ticker.Stop()
+	tracker := d.watermarks.tracker
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	var history timeline
-	for {
+	for _, paceRaised := tracker.WatchPaceRaise(); ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-d.Failed():
 			return d.GetFailure()
-		case <-ticker.C:
+		case <-timer.C:
+		case <-paceRaised:
 		}
+		_, paceRaised = tracker.WatchPaceRaise()
+		interval := freshness.WatermarkInterval
+		if tracker.GetPace(d.env.Clock.Now()) == freshness.PaceTight {
+			interval = freshness.TightWatermarkInterval
+		}
+		timer.Reset(watch.ComputeTickDelay(d.env.Self.Name, interval))
 		position := d.GetPosition()
 		d.expireThrough.Store(uint64(history.addSample(position, d.env.Clock.Now())))
 		confirmations.Go(func() { d.confirmWatermark(ctx) })
@@ -86,6 +96,7 @@ func (d *Database) confirmWatermark(ctx context.Context) {
 	startedAt := d.env.Clock.Now()
 	logIndex, err := d.node.ConfirmReadIndex(ctx)
 	if err != nil {
+		d.watermarks.tracker.RequestPace(freshness.PaceTight, d.env.Clock.Now(), retryDuration)
 		return
 	}
 	d.latencies.recordConfirmation(d.env.Clock.Now().Sub(startedAt))

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"github.com/betterfield/freshpath/internal/store/memoryfile"
 )
 
 const (
@@ -113,7 +115,7 @@ func (f *EvidenceFile) writeSlot(offset int64, first, second uint64) error {
 	for _, field := range [...]uint64{formatVersion, first, second} {
 		slot = binary.LittleEndian.AppendUint64(slot, field)
 	}
-	if _, err := f.file.WriteAt(binary.LittleEndian.AppendUint64(slot, xxh3.Hash(slot)), offset); err != nil {
+	if err := memoryfile.WriteAt(f.file, binary.LittleEndian.AppendUint64(slot, xxh3.Hash(slot)), offset); err != nil {
 		return fmt.Errorf("write restart evidence: %w", err)
 	}
 	return nil

@@ -1,0 +1,5 @@
+//go:build !linux || !(amd64 || arm64)
+
+package memoryfile
+
+func tryWriteAt(uintptr, []byte, int64) bool { return false }

@@ -1,0 +1,63 @@
+package stream
+
+import (
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+const (
+	// The receiver answers a frame with a probe, so probes need no timer. They are probeInterval apart, or
+	// idleProbeInterval while a new one would tell upstream nothing and correct no age.
+	probeInterval     = 200 * time.Millisecond
+	idleProbeInterval = time.Second
+	// minReportedDelay is below every write delay on which the leader acts.
+	minReportedDelay = time.Millisecond
+	// maxAgeRise is the rise of the age on arrival that can be the fault of a delayed probe.
+	maxAgeRise = 25 * time.Millisecond
+)
+
+// selectPace returns the pace that the readers and the subscribers of this node need.
+func (s *subscription) selectPace(now clock.Time) freshness.Pace {
+	pace := s.Tracker.GetPace(now)
+	// A node that relays changes must have them before a reader demands one.
+	isRelay := s.Request.NeedsEveryTick && s.host.Self.Role != topology.RoleCache
+	if needed := freshness.SelectPace(s.budget); isRelay || needed == freshness.PaceTight {
+		return max(pace, needed)
+	}
+	return pace
+}
+
+func (s *subscription) sendProbe(demandedIndex freshness.CommitIndex) error {
+	return s.conn.Write(kindProbe, func(buffer []byte) []byte {
+		now := s.host.Clock.Now()
+		sent := &probe{
+			sentAt: now, writeDelay: s.host.GetWriteDelay(), demandedIndex: demandedIndex, pace: s.selectPace(now),
+		}
+		s.lastProbe.Store(sent)
+		return sent.appendTo(buffer)
+	})
+}
+
+// probeIfDue follows each frame, with its watermark.
+func (s *subscription) probeIfDue(received freshness.Watermark, now clock.Time) error {
+	last, age := s.lastProbe.Load(), received.Moment.ComputeAge(now)
+	if received.ID != s.lastWatermarkID {
+		s.lastWatermarkID, s.arrivalAge = received.ID, age
+	}
+	interval := idleProbeInterval
+	switch {
+	case freshness.NewMoment(last.sentAt) <= s.discardedAt:
+		interval = 0
+	case last.pace == freshness.PaceTight || last.pace != s.selectPace(now) || s.arrivalAge-maxAgeRise > s.probedAge,
+		max(last.writeDelay, s.host.GetWriteDelay()) >= minReportedDelay:
+		interval = probeInterval
+	}
+	if now.Sub(last.sentAt) < interval {
+		return nil
+	}
+	s.probedAge = s.arrivalAge
+	return s.sendProbe(0)
+}

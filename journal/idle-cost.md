@@ -1,0 +1,1 @@
+# The processor time of an idle node
