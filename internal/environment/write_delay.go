@@ -18,6 +18,8 @@ const (
 type WriteDelay struct {
 	own, subscribers atomic.Int64
 	hasSpaceShortage atomic.Bool
+	// A bulk pause is the least time for each MiB of bulk transactions that a store's compactions allow, or zero.
+	ownBulkPause, subscribersBulkPause, membersBulkPause atomic.Int64
 }
 
 // RecordWait adds a sample of this node. A lost update between two goroutines is harmless.
@@ -29,8 +31,25 @@ func (d *WriteDelay) RecordWait(wait time.Duration) {
 // GetOwn returns the mean of this node's recent samples.
 func (d *WriteDelay) GetOwn() time.Duration { return time.Duration(d.own.Load()) }
 
-// SetSubscribers records the delay that is typical of this node's subscribers.
-func (d *WriteDelay) SetSubscribers(delay time.Duration) { d.subscribers.Store(int64(delay)) }
+// SetSubscribers records what is typical of this node's subscribers.
+func (d *WriteDelay) SetSubscribers(delay, bulkPause time.Duration) {
+	d.subscribers.Store(int64(delay))
+	d.subscribersBulkPause.Store(int64(bulkPause))
+}
+
+// SetOwnBulkPause records the bulk pause of this node's store.
+func (d *WriteDelay) SetOwnBulkPause(pause time.Duration) { d.ownBulkPause.Store(int64(pause)) }
+
+// GetOwnBulkPause returns the last argument of SetOwnBulkPause.
+func (d *WriteDelay) GetOwnBulkPause() time.Duration { return time.Duration(d.ownBulkPause.Load()) }
+
+// SetMembersBulkPause records the longest bulk pause of a leader's followers.
+func (d *WriteDelay) SetMembersBulkPause(pause time.Duration) { d.membersBulkPause.Store(int64(pause)) }
+
+// GetLongestBulkPause returns the longest of this node, its subscribers and its followers.
+func (d *WriteDelay) GetLongestBulkPause() time.Duration {
+	return time.Duration(max(d.ownBulkPause.Load(), d.subscribersBulkPause.Load(), d.membersBulkPause.Load()))
+}
 
 // SetSpaceShortage records whether a source member lacks the disk space for the writes during its snapshot transfer.
 func (d *WriteDelay) SetSpaceShortage(isShort bool) { d.hasSpaceShortage.Store(isShort) }

@@ -4,23 +4,30 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
-// A comparison measures a candidate's lead: how much earlier its status shows a demanded position than the stream
-// delivers it. It runs only after a demand was late, so a calm stream polls nothing (journal/upstream-comparison.md).
+// A comparison measures a candidate's lead: how much earlier its status shows a position than the stream delivers it
+// on demand or, if it is not ahead, how much earlier it answers than the upstream. It runs only after a late demand or
+// a report of a queueing delay, so a calm stream polls nothing (journal/upstream-comparison.md).
 const (
-	// A demand is late after leadMargin, which is also deducted from each lead.
+	// A demand or an upstream is late after leadMargin. A lead counts only beyond it and half the call's latency.
 	leadMargin = 2 * time.Millisecond
 	// A lead counts up to maxLead. A candidate takes over when their sum, which decays with leadTimeConstant,
 	// reaches switchLead, so one sample never suffices.
 	maxLead          = 40 * time.Millisecond
 	switchLead       = 60 * time.Millisecond
-	leadTimeConstant = 10 * time.Second
+	leadTimeConstant = 5 * time.Second
+	// A negative lead counts lossWeight times, so the noise of two equally slow nodes does not add up.
+	lossWeight = 8
+	// Another region is compared only after a demand has taken minRemoteDelay, and longer than a call to it.
+	minRemoteDelay = 20 * time.Millisecond
 	// An upstream that has lost is avoided for a duration that doubles from minAvoidance to maxAvoidance. The stream
 	// then returns after probationDuration of replies that take at most probationMargin longer than the upstream's.
 	minAvoidance      = 5 * time.Second
@@ -81,6 +88,8 @@ func (s *selector) checkProbation(o *observation, latency time.Duration) {
 
 func isSameLayer(a, b topology.Node) bool { return a.Role == b.Role && a.IsHead == b.IsHead }
 
+func (s *selector) isLocal(o *observation) bool { return o.Node.Region == s.self.Region }
+
 // isComparable keeps a stream in its upstream's layer, where no cycle can form. One that waits for bandwidth
 // needs a node of its region without that limit instead.
 func (s *selector) isComparable(o *observation) bool {
@@ -88,9 +97,10 @@ func (s *selector) isComparable(o *observation) bool {
 		return false
 	}
 	if s.isLimited {
-		return o.Node.Role != topology.RoleSource && o.Node.Region == s.self.Region
+		return o.Node.Role != topology.RoleSource && s.isLocal(o)
 	}
-	return isSameLayer(o.Node, s.current.Node) && !isSameLayer(o.Node, s.self)
+	return isSameLayer(o.Node, s.current.Node) && !isSameLayer(o.Node, s.self) &&
+		(s.isLocal(o) || max(s.lateness, s.demandAge) > max(minRemoteDelay, o.minLatency))
 }
 
 // selectComparison follows selectUpstream. If a comparison is due, it returns the candidate, or nil without any.
@@ -99,7 +109,7 @@ func (s *selector) selectComparison() (_ *observation, isDue bool) {
 	if s.demandAge > maxLead || s.isLimited {
 		// A stall is too rare for the next demand to show it.
 		interval = min(interval, pollInterval)
-	} else if !s.hasLateDemand {
+	} else if s.lateness == 0 {
 		return nil, false
 	}
 	if s.isComparing || !s.isHealthy() || s.now.Sub(s.comparedAt) < interval {
@@ -107,20 +117,15 @@ func (s *selector) selectComparison() (_ *observation, isDue bool) {
 	}
 	candidates := slices.DeleteFunc(slices.Clone(s.observations), func(o *observation) bool { return !s.isComparable(o) })
 	if s.comparedAt = s.now; len(candidates) == 0 {
-		s.comparisonInterval = maxPollInterval
+		s.comparisonInterval = max(s.comparisonInterval, pollInterval)
 		return nil, true
 	}
-	// Another region rarely leads, so it is compared a tenth as often.
-	computePriority := func(o *observation) time.Duration {
-		if o.Node.Region != s.self.Region {
-			return s.now.Sub(o.comparedAt) / 10
-		}
-		return s.now.Sub(o.comparedAt)
+	if slices.ContainsFunc(candidates, s.isLocal) {
+		candidates = slices.DeleteFunc(candidates, func(o *observation) bool { return !s.isLocal(o) })
 	}
 	s.isComparing = true
 	return slices.MaxFunc(candidates, func(a, b *observation) int {
-		return cmp.Or(cmp.Compare(a.leadSum/leadMargin, b.leadSum/leadMargin),
-			cmp.Compare(computePriority(a), computePriority(b)))
+		return cmp.Or(cmp.Compare(a.leadSum/leadMargin, b.leadSum/leadMargin), b.comparedAt.Compare(a.comparedAt))
 	}), true
 }
 
@@ -141,14 +146,16 @@ func (s *selector) recordComparison(result comparison, now time.Time) {
 		return
 	}
 	decay := math.Exp(-now.Sub(o.comparedAt).Seconds() / leadTimeConstant.Seconds())
-	sample := min(max(result.lead-leadMargin, -maxLead), maxLead)
+	sample := min(max(0, result.lead-leadMargin-result.latency/2), maxLead) + lossWeight*min(0, result.lead+leadMargin)
 	o.leadSum, o.comparedAt = max(0, time.Duration(decay*float64(o.leadSum))+sample), now
-	if s.comparisonInterval = min(max(2*s.comparisonInterval, minPollInterval), maxPollInterval); o.leadSum > leadMargin {
+	if s.comparisonInterval = min(max(s.comparisonInterval*3/2, minPollInterval), maxPollInterval); sample > 0 {
 		s.comparisonInterval = minPollInterval
 	}
-	isAsYoung := result.status.Moment.ComputeAge(s.reading) <= s.computeAge(s.current)+minImprovement
-	if result.status.HasLog && (o.leadSum >= switchLead || result.isLimited && isAsYoung) {
+	if result.status.Position > 0 {
 		o.recordLatency(result.latency)
+	}
+	isAsYoung := result.status.Moment.ComputeAge(s.reading) <= s.computeAge(s.current)+minImprovement
+	if result.status.HasLog && isAsYoung && (o.leadSum >= switchLead || result.isLimited) {
 		o.Status, s.winner = result.status, &result
 	}
 }
@@ -179,41 +186,63 @@ type awaitedPosition struct {
 }
 
 // compareCandidate completes result. ctx must end with the subscription.
-func (s *subscription) compareCandidate(ctx context.Context, candidate topology.Node, result *comparison) {
+func (s *subscription) compareCandidate(ctx context.Context, upstream, candidate topology.Node, result *comparison) {
 	var demandedIndex freshness.CommitIndex
 	if !result.isLimited {
-		if demandedIndex = s.waitForDemand(ctx); demandedIndex == 0 {
-			return
-		}
+		demandedIndex = s.waitForDemand(ctx)
 	}
+	var upstreamCall sync.WaitGroup
+	defer upstreamCall.Wait()
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	askedAt := time.Now()
-	result.status, _ = FetchStatus(ctx, s.host.Clock, s.host.Dialer.GetCaller(candidate), new(s.buildRequest()))
+	request, askedAt, upstreamReplies := s.buildRequest(), time.Now(), make(chan time.Time, 1)
+	if !result.isLimited {
+		upstreamCall.Go(func() {
+			_, _ = FetchStatus(ctx, s.host.Clock, s.host.Dialer.GetCaller(upstream), &request) // A refusal is a reply too.
+			upstreamReplies <- time.Now()
+		})
+	}
+	result.status, _ = FetchStatus(ctx, s.host.Clock, s.host.Dialer.GetCaller(candidate), &request)
 	repliedAt := time.Now()
-	result.latency, result.lead = repliedAt.Sub(askedAt), askedAt.Sub(repliedAt)
-	// While the demand is open, upstream sends every position up to it at once.
-	awaited := &awaitedPosition{index: min(demandedIndex, result.status.Position), arrivals: make(chan time.Time, 1)}
-	s.awaited.Store(awaited)
-	defer s.awaited.Store(nil)
-	if awaited.index <= s.getReceivedPosition() {
+	if result.latency = repliedAt.Sub(askedAt); result.isLimited {
 		return
 	}
-	select {
-	case arrivedAt := <-awaited.arrivals:
-		result.lead = arrivedAt.Sub(repliedAt)
-	case <-time.After(maxLead + leadMargin):
-		// A pause of this node delays the timer too.
-		if time.Since(repliedAt) < 2*maxLead && s.host.Clock.Now() >= s.receiverStatus.Load().busyUntil {
-			result.lead = maxLead + leadMargin
-		}
-	case <-ctx.Done():
+	arrivals, awaited := upstreamReplies, &awaitedPosition{index: result.status.Position, arrivals: make(chan time.Time, 1)}
+	if demandedIndex > 0 {
+		awaited.index = min(awaited.index, demandedIndex)
+	}
+	s.awaited.Store(awaited)
+	defer s.awaited.Store(nil)
+	if awaited.index > s.getReceivedPosition() {
+		// Upstream sends a demanded position at once. The demand would have taken a round trip to the candidate too.
+		s.Tracker.RequestPosition(awaited.index)
+		arrivals, repliedAt = awaited.arrivals, repliedAt.Add(result.latency)
+	}
+	if result.lead = s.measureLead(ctx, repliedAt, arrivals); result.status.Position < request.From {
+		result.lead = min(result.lead, 0)
 	}
 }
 
-// waitForDemand returns the index of an open demand, or zero if there is none within maxPollInterval.
+// measureLead returns how long after repliedAt the next of arrivals is, or zero if this node is what has delayed it.
+func (s *subscription) measureLead(ctx context.Context, repliedAt time.Time, arrivals <-chan time.Time) time.Duration {
+	select {
+	case arrivedAt := <-arrivals:
+		if lead := arrivedAt.Sub(repliedAt); lead < 2*maxLead {
+			return lead
+		}
+	case <-time.After(time.Until(repliedAt) + maxLead + leadMargin):
+		if time.Since(repliedAt) < 2*maxLead && s.host.Clock.Now() >= s.receiverStatus.Load().busyUntil {
+			return maxLead + leadMargin
+		}
+	case <-ctx.Done():
+	}
+	return 0
+}
+
+// waitForDemand returns the index of an open demand, or zero after a random delay. A frame has triggered the
+// comparison, so without a delay it would always find upstream running.
 func (s *subscription) waitForDemand(ctx context.Context) freshness.CommitIndex {
-	for timeout := time.After(maxPollInterval); ; {
+	for timeout := time.After(rand.N(pollInterval)); ; {
 		demand, changed := s.Tracker.WatchDemand()
 		if demand.IsOpenAt(s.getReceivedPosition()) {
 			return demand.Index

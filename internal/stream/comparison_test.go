@@ -96,6 +96,19 @@ func TestReturnsToLaggingUpstreamBecomeRare(t *testing.T) {
 	})
 }
 
+func TestStreamWithoutReadsLeavesUpstreamThatReportsDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		r := c.newRelay("cache", 0)
+		r.env.Self.Role = topology.RoleCache
+		r.follower = c.newFollower(r, stream.ResetToPosition, c.first, c.second)
+		testenv.Serve(t, r.env, r.follower.Run)
+		require.Equal(t, []string{"first"}, r.listUpstreams(5*time.Second))
+		c.first.applyDelay.Store(int64(50 * time.Millisecond))
+		require.Equal(t, []string{"first", "second"}, r.listUpstreams(2*time.Second))
+	})
+}
+
 func TestFollowerKeepsUpstreamWhenAllAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTree(t)

@@ -59,6 +59,8 @@ type Host struct {
 	// RecordWait takes how long a received change has waited for the Sink. GetWriteDelay returns what upstream is told.
 	RecordWait    func(time.Duration)
 	GetWriteDelay func() time.Duration
+	// GetBulkPause returns the least time for each MiB of bulk transactions that the Sink's storage allows, or zero.
+	GetBulkPause func() time.Duration
 	// CreateSpoolFile is for the changes that arrive during a snapshot. Without it they stay in memory.
 	CreateSpoolFile func() (SpoolFile, error)
 	// OnConnected follows the handshake of each subscription.
@@ -79,6 +81,9 @@ func (h *Host) applyDefaults() {
 	}
 	if h.GetWriteDelay == nil {
 		h.GetWriteDelay = func() time.Duration { return 0 }
+	}
+	if h.GetBulkPause == nil {
+		h.GetBulkPause = func() time.Duration { return 0 }
 	}
 	if h.CreateSpoolFile == nil {
 		h.CreateSpoolFile = func() (SpoolFile, error) { return nil, errNoSpoolFile }

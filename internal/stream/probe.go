@@ -36,6 +36,7 @@ func (s *subscription) sendProbe(demandedIndex freshness.CommitIndex) error {
 		sent := &probe{
 			sentAt: now, writeDelay: s.host.GetWriteDelay(), demandedIndex: demandedIndex, pace: s.selectPace(now),
 		}
+		sent.bulkPause = s.host.GetBulkPause()
 		s.lastProbe.Store(sent)
 		return sent.appendTo(buffer)
 	})
@@ -52,7 +53,7 @@ func (s *subscription) probeIfDue(received freshness.Watermark, now clock.Time) 
 	case freshness.NewMoment(last.sentAt) <= s.discardedAt:
 		interval = 0
 	case last.pace == freshness.PaceTight || last.pace != s.selectPace(now) || s.arrivalAge-maxAgeRise > s.probedAge,
-		max(last.writeDelay, s.host.GetWriteDelay()) >= minReportedDelay:
+		max(last.writeDelay, s.host.GetWriteDelay()) >= minReportedDelay, last.bulkPause != s.host.GetBulkPause():
 		interval = probeInterval
 	}
 	if now.Sub(last.sentAt) < interval {

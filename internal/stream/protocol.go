@@ -94,8 +94,8 @@ func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err erro
 // probe is a reading of the subscriber's clock, which the following updates echo.
 type probe struct {
 	sentAt clock.Time
-	// writeDelay is the result of Host.GetWriteDelay.
-	writeDelay time.Duration
+	// writeDelay and bulkPause are the results of Host.GetWriteDelay and Host.GetBulkPause.
+	writeDelay, bulkPause time.Duration
 	// demandedIndex is that of a freshness.Demand, or zero.
 	demandedIndex freshness.CommitIndex
 	pace          freshness.Pace
@@ -104,9 +104,12 @@ type probe struct {
 // tagPaceReduction carries how far probe.pace is below freshness.PaceTight, which a subscriber without it expects.
 const tagPaceReduction codec.Tag = 1
 
+// tagBulkPause carries probe.bulkPause.
+const tagBulkPause codec.Tag = 2
+
 func (p *probe) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, p.sentAt), p.writeDelay)
-	buffer = codec.AppendUint(buffer, p.demandedIndex)
+	buffer = codec.AppendUintField(codec.AppendUint(buffer, p.demandedIndex), tagBulkPause, p.bulkPause)
 	return codec.EndFields(codec.AppendUintField(buffer, tagPaceReduction, uint64(freshness.PaceTight-p.pace)))
 }
 
@@ -114,7 +117,9 @@ func decodeProbe(payload []byte) (p probe, err error) {
 	decoder := codec.NewDecoder(payload)
 	p.sentAt, p.writeDelay = clock.Time(decoder.ReadUint()), decoder.ReadDuration()
 	p.demandedIndex = freshness.ReadIndex(&decoder)
-	reduction := min(decoder.ReadFields().GetUint(tagPaceReduction), uint64(freshness.PaceTight))
+	fields := decoder.ReadFields()
+	p.bulkPause = fields.GetDuration(tagBulkPause)
+	reduction := min(fields.GetUint(tagPaceReduction), uint64(freshness.PaceTight))
 	p.pace = freshness.PaceTight - freshness.Pace(reduction)
 	return p, decoder.Finish()
 }
@@ -142,10 +147,15 @@ type update struct {
 	echo       freshness.Echo
 	// isLimited says that the frame has waited for the BandwidthLimiter.
 	isLimited bool
+	// isDelayed says that the publisher's own input waits for longer than leadMargin.
+	isDelayed bool
 }
 
-// tagLimited carries update.isLimited.
-const tagLimited codec.Tag = 1
+// The tags of an update.
+const (
+	tagLimited codec.Tag = iota + 1
+	tagDelayed
+)
 
 func (u *update) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.segment.From), u.segment.Through)
@@ -153,7 +163,8 @@ func (u *update) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(u.settings.AppendTo(codec.AppendUint(buffer, u.wallTime)), u.isVerified)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.ProbeSentAt), u.echo.Held)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed)
-	return append(codec.EndFields(codec.AppendBoolField(buffer, tagLimited, u.isLimited)), u.segment.Changes...)
+	buffer = codec.AppendBoolField(codec.AppendBoolField(buffer, tagLimited, u.isLimited), tagDelayed, u.isDelayed)
+	return append(codec.EndFields(buffer), u.segment.Changes...)
 }
 
 // decodeUpdate returns an update whose changes alias payload, and are not validated.
@@ -165,7 +176,8 @@ func decodeUpdate(payload []byte) (u update, err error) {
 	u.settings, u.isVerified = freshness.ReadSettingsVersion(&decoder), decoder.ReadBool()
 	u.echo.ProbeSentAt, u.echo.Held = clock.Time(decoder.ReadUint()), decoder.ReadDuration()
 	u.echo.Age, u.echo.Elapsed = decoder.ReadDuration(), decoder.ReadDuration()
-	u.isLimited = decoder.ReadFields().GetBool(tagLimited)
+	fields := decoder.ReadFields()
+	u.isLimited, u.isDelayed = fields.GetBool(tagLimited), fields.GetBool(tagDelayed)
 	u.segment.Changes = decoder.ReadRemaining()
 	return u, decoder.Finish()
 }

@@ -67,8 +67,10 @@ type PublisherOptions struct {
 	FindFeed func(request *Request) (Feed, error)
 	// BypassLimiter is nil except on a source member.
 	BypassLimiter BandwidthLimiter
-	// SetSubscriberDelay takes the Host.GetWriteDelay that is typical of the subscribers.
-	SetSubscriberDelay func(time.Duration)
+	// GetQueueingDelay, unless it is nil, returns how long the node's own changes wait before it applies them.
+	GetQueueingDelay func() time.Duration
+	// SetSubscriberDelay takes the Host.GetWriteDelay and the Host.GetBulkPause that are typical of the subscribers.
+	SetSubscriberDelay func(delay, bulkPause time.Duration)
 }
 
 // Publisher serves subscriptions to the feeds of one node.

@@ -40,8 +40,10 @@ type streamState struct {
 	// had no new position or watermark for stallTimeout.
 	demandAge time.Duration
 	isBlocked bool
-	// Since the last comparison, a demand has been late, or a frame has waited for bandwidth.
-	hasLateDemand, isLimited bool
+	// lateness is the longest wait of a late demand since the last comparison, or leadMargin if only the upstream has
+	// reported a delay, or zero. isLimited says that a frame has waited for bandwidth in that time.
+	lateness  time.Duration
+	isLimited bool
 }
 
 // selector chooses the upstream of a Follower. It is a pure state machine.
@@ -146,7 +148,7 @@ func (s *selector) selectUpstream(state streamState) bool {
 		s.unhealthyAt = time.Time{}
 	}
 	s.current, s.peakAge, s.catchUpEndsAt, selected.isOnProbation = selected, 0, time.Time{}, false
-	s.isSilent, s.isBlocked, s.hasLateDemand, s.isLimited, s.demandAge = false, false, false, false, 0
+	s.isSilent, s.isBlocked, s.isLimited, s.lateness, s.demandAge = false, false, false, 0, 0
 	for _, o := range s.observations {
 		o.leadSum = 0
 	}

@@ -37,24 +37,28 @@ func (p *Publisher) CountSubscribers() int {
 	return len(p.subscribers)
 }
 
-// updateSubscriberDelay takes the highest upper quartile of a role's write delays. A role with one node does not
-// count, so no single subscriber slows the writes.
 func (p *Publisher) updateSubscriberDelay() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var highest time.Duration
+	p.SetSubscriberDelay(p.computeTypical(func(latest *receivedProbe) time.Duration { return latest.writeDelay }),
+		p.computeTypical(func(latest *receivedProbe) time.Duration { return latest.bulkPause }))
+}
+
+// computeTypical returns the highest upper quartile of a role's values. A role with one node does not count, so no
+// single subscriber slows the writes. The caller holds the mutex.
+func (p *Publisher) computeTypical(getValue func(*receivedProbe) time.Duration) (highest time.Duration) {
 	for _, role := range []topology.Role{topology.RoleReplica, topology.RoleView, topology.RoleCache} {
 		delays := map[string]time.Duration{}
 		for _, s := range p.subscribers {
 			if s.conn.Peer.Role == role {
-				delays[s.conn.Peer.Name] = s.probe.Load().writeDelay
+				delays[s.conn.Peer.Name] = getValue(s.probe.Load())
 			}
 		}
 		if len(delays) > 1 {
 			highest = max(highest, ComputeQuantile(slices.Collect(maps.Values(delays)), 0.75))
 		}
 	}
-	p.SetSubscriberDelay(highest)
+	return highest
 }
 
 // ComputeQuantile sorts delays, which must not be empty. It rounds down, so it never returns the longest of several.

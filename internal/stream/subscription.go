@@ -64,8 +64,9 @@ type subscription struct {
 	oldestDemand atomic.Pointer[freshness.Demand]
 	awaited      atomic.Pointer[awaitedPosition]
 	// These are the fields of streamState. The receiver signals wakeups when it sets one.
-	hasLateDemand, isLimited atomic.Bool
-	wakeups                  chan struct{}
+	lateness  atomic.Int64
+	isLimited atomic.Bool
+	wakeups   chan struct{}
 }
 
 // receiverStatus is what the receiver tells the supervisor.
@@ -226,13 +227,13 @@ func (s *subscription) enqueueEvent(received event, wait time.Duration) {
 	}
 	if oldest := s.oldestDemand.Load(); oldest != nil && position >= oldest.Index {
 		if s.oldestDemand.CompareAndSwap(oldest, nil); oldest.ComputeAge()-wait > leadMargin {
-			s.notifySupervisor(&s.hasLateDemand)
+			s.recordLateness(oldest.ComputeAge() - wait)
 		}
 	}
 }
 
-func (s *subscription) notifySupervisor(condition *atomic.Bool) {
-	if !condition.Swap(true) {
+func (s *subscription) recordLateness(lateness time.Duration) {
+	if s.lateness.Swap(max(s.lateness.Load(), int64(lateness))) == 0 {
 		watch.SendSignal(s.wakeups)
 	}
 }
@@ -283,8 +284,10 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 	if err := s.followLineage(&frame); err != nil {
 		return event{}, err
 	}
-	if frame.isLimited {
-		s.notifySupervisor(&s.isLimited)
+	if frame.isLimited && !s.isLimited.Swap(true) {
+		watch.SendSignal(s.wakeups)
+	} else if frame.isDelayed {
+		s.recordLateness(leadMargin)
 	}
 	decoded, isResetting := event{kind: kind, sendTime: frame.echo.Elapsed}, s.resetIndex != 0
 	switch {

@@ -137,7 +137,7 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 }
 
 func (s *supervisor) observeDemands(state *streamState) {
-	state.hasLateDemand, state.isLimited = s.subscription.hasLateDemand.Load(), s.subscription.isLimited.Load()
+	state.lateness, state.isLimited = time.Duration(s.subscription.lateness.Load()), s.subscription.isLimited.Load()
 	if oldest := s.subscription.oldestDemand.Load(); oldest != nil && oldest.IsOpenAt(s.getReceivedPosition()) {
 		state.demandAge = s.pauses.DiscountPauses(oldest.ComputeAge())
 		state.isBlocked = s.pauses.DiscountPauses(s.MeasureStall(state.reading)) > stallTimeout
@@ -146,20 +146,27 @@ func (s *supervisor) observeDemands(state *streamState) {
 
 func (s *supervisor) startComparison(ctx context.Context, calls *sync.WaitGroup, compared *observation) {
 	current := s.subscription
-	current.hasLateDemand.Store(false)
+	current.lateness.Store(0)
 	current.isLimited.Store(false)
 	if compared == nil {
 		return
 	}
-	candidate := compared.Node
+	upstream, candidate := s.selector.current.Node, compared.Node
 	result := comparison{upstream: s.selector.current, candidate: compared, isLimited: s.selector.isLimited}
 	calls.Go(func() {
-		current.compareCandidate(current.ctx, candidate, &result)
+		current.compareCandidate(current.ctx, upstream, candidate, &result)
 		select {
-		case s.replies <- func() { s.selector.recordComparison(result, time.Now()) }:
+		case s.replies <- func() { s.recordComparison(result) }:
 		case <-ctx.Done():
 		}
 	})
+}
+
+func (s *supervisor) recordComparison(result comparison) {
+	if s.selector.recordComparison(result, time.Now()); s.selector.winner != nil {
+		s.host.Logger.Info("a candidate is faster than the upstream", "dataset", s.Request.Dataset,
+			"upstream", result.upstream.Node.Name, "candidate", result.candidate.Node.Name, "lacks_bandwidth", result.isLimited)
+	}
 }
 
 func (s *supervisor) updateSubscription(ctx context.Context, state streamState) error {

@@ -202,6 +202,7 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 			Elapsed:     max(0, now.Sub(s.startedAt)),
 		}}
 	frame.wallTime, frame.isLimited = s.watermark.WallTime, s.hasWaited
+	frame.isDelayed = s.GetQueueingDelay != nil && s.GetQueueingDelay() > leadMargin
 	frame.settings, frame.isVerified = s.watermark.Settings, s.watermark.Moment.IsVerified()
 	if s.Validity.isVoid(&s.watermark) {
 		frame.echo.Age = freshness.UnknownAge

@@ -86,6 +86,8 @@ type fleet struct {
 	stops      map[string]func()
 	network    *simnet.Network
 	placement  *topology.Map
+	// gateway is the last one.
+	gateway *environment.Environment
 }
 
 func (c *fleet) newEnvironment(t testing.TB, name string) *environment.Environment {
@@ -116,7 +118,7 @@ func startFleet(t testing.TB, database *fakeDatabase, gatewayCount, cacheCount i
 	for _, node := range c.placement.Nodes[1:] {
 		env := c.newEnvironment(t, node.Name)
 		if node.Role == topology.RoleGateway {
-			c.stops[node.Name] = testenv.Serve(t, env, NewRelay(env).Run)
+			c.gateway, c.stops[node.Name] = env, testenv.Serve(t, env, NewRelay(env).Run)
 			continue
 		}
 		forwarder := New(env)

@@ -40,14 +40,17 @@ type attempt struct {
 	sentAt clock.Time
 	// echo is the receiver's probe from which all three were converted.
 	echo clock.Time
-	// writeDelay is the longest environment.WriteDelay of the nodes that the attempt has passed.
-	writeDelay time.Duration
+	// writeDelay and bulkPause are the longest in the environment.WriteDelay of the nodes that the attempt has passed.
+	writeDelay, bulkPause time.Duration
 	// roundTrip is the latest measurement of that between the cache and the leader.
 	roundTrip time.Duration
 	// origin is where a gateway or a member received the attempt, and nil once it is answered.
 	origin    *downlink
 	arrivedAt clock.Time
 }
+
+// tagBulkPause carries attempt.bulkPause.
+const tagBulkPause codec.Tag = 1
 
 // cancel removes the transactions. The empty Batch still takes its Number, so the session's later batches apply.
 func (a *attempt) cancel() { a.Requests, a.Predecessor, a.cost, a.needsChallenge = nil, 0, 0, false }
@@ -67,7 +70,8 @@ func (a *attempt) appendTo(buffer []byte, probeReceivedAt clock.Time) []byte {
 	sentOffset := a.sentAfter.Sub(probeReceivedAt)
 	buffer = codec.AppendUint(buffer, sentOffset-sentOffset.Abs()+subtractDrift(sentOffset.Abs()))
 	buffer = codec.AppendBool(codec.AppendUint(buffer, subtractDrift(a.deadline.Sub(probeReceivedAt))), a.isConfirmation)
-	buffer = codec.EndFields(codec.AppendBool(codec.AppendBool(buffer, a.needsChallenge), a.precedesBacklog))
+	buffer = codec.AppendBool(codec.AppendBool(buffer, a.needsChallenge), a.precedesBacklog)
+	buffer = codec.EndFields(codec.AppendUintField(buffer, tagBulkPause, a.bulkPause))
 	header := a.appendHeader(make([]byte, 0, 64))
 	return append(append(codec.AppendUint(buffer, len(header)+len(a.Requests)), header...), a.Requests...)
 }
@@ -93,7 +97,7 @@ func decodeAttempts(payload []byte) (probe clock.Time, attempts []attempt, _ err
 			echo:   echo, sentAfter: echo.Add(time.Duration(decoder.ReadUint())), deadline: echo.Add(decoder.ReadDuration() - 4*clock.MaxReadingError), isConfirmation: decoder.ReadBool(),
 			needsChallenge: decoder.ReadBool(), precedesBacklog: decoder.ReadBool(),
 		}
-		decoder.SkipFields()
+		next.bulkPause = decoder.ReadFields().GetDuration(tagBulkPause)
 		if next.Decode(decoder.ReadBytes()) != nil || next.cost < len(next.Requests) {
 			decoder.MarkMalformed()
 		}

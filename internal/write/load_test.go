@@ -161,6 +161,22 @@ func TestGatewayFailureCostsNoWrite(t *testing.T) {
 	}
 }
 
+func TestBulkLaneYieldsToCompactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startFleet(t, &fakeDatabase{latency: time.Millisecond}, 1, 1, nil)
+		const rate, rowCount = 100, 1000
+		c.offerLoad(rate, rowCount, 2*time.Second).requireAllCommitted(t, 20*time.Millisecond)
+		c.gateway.WriteDelay.SetSubscribers(0, 400*time.Millisecond)
+		bulk := make(chan *loadPhase)
+		go func() { bulk <- c.offerLoad(rate, rowCount, 2*time.Second) }()
+		c.offerLoad(rate, 1, 2*time.Second).requireAllCommitted(t, 20*time.Millisecond)
+		require.Greater(t, (<-bulk).computePercentile(50), 200*time.Millisecond)
+		c.gateway.WriteDelay.SetSubscribers(0, 0)
+		c.offerLoad(rate, 1, time.Second)
+		c.offerLoad(rate, rowCount, 2*time.Second).requireAllCommitted(t, 20*time.Millisecond)
+	})
+}
+
 func TestSlowLogIsNoOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		database := &fakeDatabase{latency: 40 * time.Millisecond, timePerRow: 4 * time.Microsecond}

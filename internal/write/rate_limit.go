@@ -32,6 +32,21 @@ type rateLimit struct {
 	reports       map[uint64]delayReport
 	intervalCost  int
 	updatedAt     clock.Time
+	// pause is the longest bulk pause that was reported since pauseReportedAt, at most controlInterval ago.
+	pause           time.Duration
+	pauseReportedAt clock.Time
+}
+
+// recordPause takes the least time for each MiB that the compactions of some store allow.
+func (r *rateLimit) recordPause(pause time.Duration, now clock.Time) {
+	if pause >= r.pause || now.Sub(r.pauseReportedAt) > controlInterval {
+		r.pause, r.pauseReportedAt = pause, now
+	}
+}
+
+// computeRate returns the limit, in cost units per second.
+func (r *rateLimit) computeRate() float64 {
+	return min(r.allowedRate, max(minRate, (1<<20)/r.pause.Seconds()))
 }
 
 type delayReport struct {

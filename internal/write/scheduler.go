@@ -125,6 +125,7 @@ func (s *scheduler) addAttempts(attempts []attempt) {
 		bulk.delayTarget = interactive.delayTarget
 	}
 	for i := range attempts {
+		bulk.recordPause(attempts[i].bulkPause, attempts[i].arrivedAt)
 		if next := &attempts[i]; next.isConfirmation {
 			s.held.recordConfirmation(next, s.env.Clock.Now())
 		} else {

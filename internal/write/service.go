@@ -50,6 +50,7 @@ func serveDownlink(env *environment.Environment, conn *wire.Conn, target backend
 		delay := max(conn.MeasureInputWait(), env.WriteDelay.GetLongest())
 		for i, next := range attempts {
 			attempts[i].origin, attempts[i].arrivedAt, attempts[i].writeDelay = d, now, max(next.writeDelay, delay)
+			attempts[i].bulkPause = max(next.bulkPause, env.WriteDelay.GetLongestBulkPause())
 		}
 		target.addAttempts(attempts)
 	}

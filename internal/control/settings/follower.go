@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -28,6 +30,8 @@ const (
 	verifyInterval = 100 * time.Millisecond
 	minRetryDelay  = 50 * time.Millisecond
 	maxRetryDelay  = time.Second
+	// maxRequestedFetchCount bounds the fetches of FetchOnRequest, which can all wait for a stalled disk.
+	maxRequestedFetchCount = 32
 )
 
 // mayDial is false for an empty member, which must learn the cluster ID from Raft alone. Any other dial would adopt one.
@@ -96,8 +100,9 @@ func (s *Store) Verify(ctx context.Context) {
 // FetchOnRequest answers Environment.SettingsRequests until ctx ends. A request shows that the watch has failed, so
 // it asks the upstream of the base stream, which has had that version, and two other nodes concurrently.
 func (s *Store) FetchOnRequest(ctx context.Context) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
+	var calls errgroup.Group
+	calls.SetLimit(maxRequestedFetchCount)
+	defer func() { _ = calls.Wait() }()
 	for delay, fetchedAt := minRetryDelay, (time.Time{}); ; delay = min(2*delay, maxRetryDelay) {
 		select {
 		case <-s.env.SettingsRequests:
@@ -110,10 +115,10 @@ func (s *Store) FetchOnRequest(ctx context.Context) {
 		upstreamName := ""
 		if upstream := s.env.Freezes.Upstream.Load(); upstream != nil {
 			upstreamName = upstream.Name
-			calls.Go(func() { s.fetchOnce(ctx, *upstream) })
+			calls.TryGo(func() error { s.fetchOnce(ctx, *upstream); return nil })
 		}
 		for range startupUpstreamCount - 1 {
-			calls.Go(func() { s.fetchFromRandomNode(ctx, upstreamName) })
+			calls.TryGo(func() error { s.fetchFromRandomNode(ctx, upstreamName); return nil })
 		}
 		fetchedAt = time.Now()
 		watch.Sleep(ctx, delay)

@@ -68,7 +68,7 @@ type Store struct {
 	configAdoptedAt atomic.Int64
 
 	// mutex orders the changes of the Store, and guards the fields below.
-	mutex              sync.Mutex
+	mutex              diskMutex
 	evidence           evidence
 	savedPendingHashes []string
 	// startedAt is the node's start, or its latest suspension.
@@ -90,7 +90,7 @@ func NewStore(env *environment.Environment, forcedTopology *topology.Map) *Store
 	env.AwaitsSettings.Store(true)
 	env.Settings.Store(&environment.Settings{Config: env.Config.Load(), Topology: env.Topology.Load()})
 	first := newRevision(NewProvisional(env.Config.Load().Text, env.Topology.Load()))
-	s := &Store{env: env, forcedTopology: forcedTopology, current: watch.NewValue(first), failure: watch.NewValue(""), evidence: readEvidence(env), startedAt: env.Clock.Now()}
+	s := &Store{mutex: make(diskMutex, 1), env: env, forcedTopology: forcedTopology, current: watch.NewValue(first), failure: watch.NewValue(""), evidence: readEvidence(env), startedAt: env.Clock.Now()}
 	s.collectionCalls = newCollectionCalls()
 	s.saved.Store(first)
 	s.pendingHashes.Store(new([]string))
@@ -236,3 +236,12 @@ func (s *Store) isSaved(adopted *revision) bool {
 	saved, _ := ReadFile(s.env.FileSystem, s.env.DataDirectory)
 	return saved != nil && saved.computeDigest() == adopted.getDigest()
 }
+
+// diskMutex is held across writes to disk. Virtual time would stand still while a goroutine waits for a sync.Mutex.
+type diskMutex chan struct{}
+
+// Lock implements sync.Locker.
+func (m diskMutex) Lock() { m <- struct{}{} }
+
+// Unlock implements sync.Locker.
+func (m diskMutex) Unlock() { <-m }

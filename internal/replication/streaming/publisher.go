@@ -13,7 +13,7 @@ import (
 func NewPublisher(env *environment.Environment, findFeed func(*stream.Request) (stream.Feed, error)) *stream.Publisher {
 	publisher := stream.NewPublisher(stream.PublisherOptions{
 		Name: env.Self.Name, Clock: env.Clock, Validity: &env.Validity, FindFeed: findFeed,
-		SetSubscriberDelay: env.WriteDelay.SetSubscribers,
+		GetQueueingDelay: env.WriteDelay.GetOwn, SetSubscriberDelay: env.WriteDelay.SetSubscribers,
 	})
 	metrics := promauto.With(env.Metrics)
 	metrics.NewCounterFunc(prometheus.CounterOpts{

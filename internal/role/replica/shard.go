@@ -87,7 +87,7 @@ func (s *shard) isCaughtUp() bool {
 
 func (s *shard) run(ctx context.Context) error {
 	env, options := s.replica.env, s.replica.storeSizes
-	options.FileSystem, options.Logger = env.FileSystem, env.Logger
+	options.FileSystem, options.Logger, options.SetBulkPause = env.FileSystem, env.Logger, env.WriteDelay.SetOwnBulkPause
 	options.CacheBytes = env.Config.Load().Storage.CacheMemory
 	options.Directory = env.FileSystem.PathJoin(env.DataDirectory, formatDirectoryName(s.slots))
 	var nextRebuildAt time.Time

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,6 +36,7 @@ type leadershipState struct {
 	previousCommitIndex uint64
 	// membershipIndex is that of the last membership entry that this leader proposed.
 	membershipIndex uint64
+	slowScore       int
 }
 
 type followerState struct {
@@ -54,6 +56,9 @@ type followerState struct {
 	// The last entries were sent after entriesIndex, and are not repeated before repeatTick.
 	entriesIndex uint64
 	repeatTick   int
+	// These are from its last heartbeat response.
+	schedulingDelay, bulkPause time.Duration
+	hasSchedulingDelay         bool
 }
 
 func (n *Node) getLeadership() *leadershipState {
@@ -81,6 +86,9 @@ func (n *Node) attachTrust(response *raftpb.Message) {
 func (n *Node) observeFollowerMessage(message *raftpb.Message) {
 	follower := n.getFollower(message.GetFrom())
 	follower.responsiveEndTick, follower.isTrusted = n.tickCount+responsiveTicks, message.GetVote() == trustedMark
+	if message.GetType() == raftpb.MsgHeartbeatResp {
+		follower.recordLoad(message)
+	}
 }
 
 // admitAppend withholds an append that has neither entries nor a new commit index, if the member has had an append
@@ -152,6 +160,7 @@ func (n *Node) getProgress(id uint64) (found tracker.Progress) {
 func (n *Node) tickLeader() {
 	n.extendLease(n.id)
 	n.hasVerifiedTail = true
+	n.publishBulkPause()
 	n.raft.Tick()
 	if n.tickCount%membershipIntervalTicks != 0 || n.raft.BasicStatus().RaftState != raft.StateLeader {
 		return

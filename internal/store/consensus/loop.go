@@ -36,6 +36,8 @@ func (n *Node) runLoop() {
 			}
 		case <-ticks.timer.C:
 			ticks.runDueTicks(n.handleTick)
+		case dueAt := <-n.delaySampler.due:
+			n.takeDelaySample(dueAt)
 		case <-n.lifetime.Done():
 		}
 	}
@@ -61,6 +63,7 @@ func (n *Node) handleTick() {
 	} else {
 		n.tickElection()
 	}
+	n.tickDelaySampler()
 	n.tickBranchCheck()
 	n.tickPendingRestart()
 	if n.tickCount%historyTipTicks == 0 {
@@ -121,8 +124,11 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 		n.observeOwnVote(message)
 	case raftpb.MsgHeartbeat:
 		n.attachCommitTerm(message)
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+	case raftpb.MsgAppResp:
 		n.attachTrust(message)
+	case raftpb.MsgHeartbeatResp:
+		n.attachTrust(message)
+		n.attachLoad(message)
 	case raftpb.MsgReadIndexResp:
 		n.leadership.unconfirmedReadCount = 0
 	}

@@ -14,7 +14,7 @@ const (
 	// maxMemtableGrowth is the factor by which a memtable may pass its size while the previous one is flushed.
 	maxMemtableGrowth = 2
 	// A flush waits while level 0 has more than maxSublevelCount sorted runs.
-	maxSublevelCount     = 24
+	maxSublevelCount     = 40
 	capacityPollInterval = 10 * time.Millisecond
 	// logSyncBytes bounds the dirty pages of the change log. The kernel would otherwise write gigabytes
 	// at once, in front of the Raft log's syncs (journal/bulk-feeds.md).
@@ -30,6 +30,7 @@ func (g *generation) startBackgroundWork(segmentBytes int, isLogFileComplete boo
 	}
 	isLogFull := isLogFileComplete && g.trimLog()
 	active := g.getActiveMemtable()
+	g.options.SetBulkPause(computeBulkPause(g.sublevelCount.Load(), active.byteCount, g.flushBytes))
 	if isDue := isLogFull || active.byteCount >= g.flushBytes; isDue && len(g.flushSemaphore) == 0 || active.byteCount >= maxMemtableGrowth*g.flushBytes {
 		return g.startFlush(active)
 	}
@@ -62,6 +63,10 @@ func (g *generation) runInBackground(work func() error, semaphore chan struct{})
 
 // startFlush waits for the previous flush, and replaces the active memtable.
 func (g *generation) startFlush(frozen *memtable) error {
+	// A store that has stopped must not slow the cluster for as long as its disk hangs.
+	if len(g.flushSemaphore) > 0 {
+		g.options.SetBulkPause(0)
+	}
 	g.flushSemaphore <- struct{}{}
 	// After an interrupted flush, the state still needs that flush's memtable.
 	if g.isEnding() {
@@ -78,6 +83,10 @@ func (g *generation) startFlush(frozen *memtable) error {
 		err := g.flushMemtables(frozen)
 		if err == nil {
 			g.publishState(next)
+		}
+		if len(g.trackingSemaphore) == 0 {
+			g.trackingSemaphore <- struct{}{}
+			g.runInBackground(g.trackSublevels, g.trackingSemaphore)
 		}
 		return err
 	}, g.flushSemaphore)

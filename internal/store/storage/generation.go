@@ -38,6 +38,9 @@ type generation struct {
 	flushedPosition atomic.Uint64
 	// flushBytes is the size at which a memtable is flushed.
 	flushBytes int64
+	// sublevelCount is that of level 0 while trackSublevels holds trackingSemaphore, and otherwise zero.
+	sublevelCount     atomic.Int64
+	trackingSemaphore chan struct{}
 	// unsyncedBytes counts the changes since the last background sync began. It belongs to the writer.
 	unsyncedBytes int
 	// Each semaphore holds a value while its background work runs.
@@ -56,8 +59,9 @@ func (s *Store) openGeneration(number uint64, isNew bool, ingestedPaths []string
 	fileSystem := s.options.FileSystem
 	g := &generation{
 		directory: s.getGenerationDirectory(number), options: &s.options, failure: &s.failure, drained: make(chan struct{}),
-		flushBytes:     s.options.MemtableBytes - s.options.MemtableBytes/4*s.computeJitter()/jitterRange,
-		flushSemaphore: make(chan struct{}, 1), syncSemaphore: make(chan struct{}, 1), removalSemaphore: make(chan struct{}, 1),
+		trackingSemaphore: make(chan struct{}, 1),
+		flushBytes:        s.options.MemtableBytes - s.options.MemtableBytes/4*s.computeJitter()/jitterRange,
+		flushSemaphore:    make(chan struct{}, 1), syncSemaphore: make(chan struct{}, 1), removalSemaphore: make(chan struct{}, 1),
 	}
 	// On a full disk, Pebble needs the space of an interrupted flush to open.
 	if !isNew {

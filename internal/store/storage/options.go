@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,6 +28,9 @@ type Options struct {
 	// Directory belongs to the Store alone. Open creates it.
 	Directory string
 	Logger    *slog.Logger
+	// SetBulkPause, unless it is nil, takes after each segment the least time for each MiB of bulk writes with which
+	// flushes and compactions keep up, or zero.
+	SetBulkPause func(time.Duration)
 
 	// CacheBytes supplies the defaults of RowCacheBytes, seven eighths of it, and of BlockCacheBytes.
 	CacheBytes int64
@@ -44,6 +48,9 @@ type Options struct {
 
 func (o Options) fillDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.SetBulkPause == nil {
+		o.SetBulkPause = func(time.Duration) {}
+	}
 	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
 	// The nodes of a cluster share the setting, and cannot change it unless the source starts.
 	if hostBytes := hostmemory.GetLimit(); o.CacheBytes > hostBytes {

@@ -113,9 +113,9 @@ func (o *Options) computeCatalog() workload.Catalog {
 // setup is how a scenario's cluster differs from the default.
 type setup struct {
 	// shape replaces those counts of the default shape that it sets.
-	shape                      localcluster.Shape
-	capShare                   float64
-	hasNoBypass, hasSmallDisks bool
+	shape                                      localcluster.Shape
+	capShare                                   float64
+	hasNoBypass, hasSmallBypass, hasSmallDisks bool
 	// isFleet selects localcluster.FleetShape, with storesPerShard.
 	isFleet                      bool
 	hotStoreShare, wideReadShare float64
@@ -152,6 +152,8 @@ func (s setup) formatConfig(options *Options) string {
 	escalation := config.Default().Escalation
 	if s.hasNoBypass {
 		escalation.MaxBypassBandwidth = 0
+	} else if s.hasSmallBypass {
+		escalation.MaxBypassBandwidth = int64(bypassBytesPerWrite * options.computeRates().Writes)
 	}
 	// Each source member needs a token for each of the caches.
 	maxRate := max(100, int(options.computeRates().Reads*keysPerRequest*cmp.Or(s.capShare, defaultCapShare)))

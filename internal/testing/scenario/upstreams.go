@@ -1,8 +1,16 @@
 package scenario
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
@@ -14,6 +22,8 @@ const (
 	metricSubscribers = "freshpath_stream_subscribers"
 	// targetFreshShare holds through slow machines and feeds.
 	targetFreshShare = 0.9999
+	// bulkLoadKeyCount is that at a scale of 1.
+	bulkLoadKeyCount = 15_000_000
 )
 
 // slowdowns are a slow machine, a stuttering one and a milder case.
@@ -92,4 +102,97 @@ func (r *run) watchLeader(name string, duration time.Duration) (changeCount int,
 		}
 	}
 	return changeCount, firstDelay
+}
+
+// runCachePause pauses a cache for longer than every timeout of a connection.
+func runCachePause(r *run) {
+	r.measureCalm()
+	for regionIndex, duration := range []time.Duration{time.Second, 4 * time.Second, 7 * time.Second} {
+		name := r.findBusiestNode(topology.RoleCache, regions[regionIndex])
+		r.apply(localcluster.ActionPause, name)
+		r.sleep(duration)
+		resumed := r.measure(func() {
+			r.apply(localcluster.ActionResume, name)
+			r.sleep(calmDuration)
+		})
+		log, err := os.ReadFile(filepath.Join(r.getPath(clusterDirectoryName), "logs", name+".log"))
+		r.require(err)
+		label := fmt.Sprintf("%s resumed after %v", name, duration)
+		r.expectAtMost(label+": ended subscriptions", float64(bytes.Count(log, []byte("no frame for"))), 0, formatCount)
+		r.expectAtMost(label+": refused reads", float64(resumed.countRefusedReads()), 0, formatCount)
+	}
+}
+
+// runUnreachableFloor pipelines a hit behind a floor from outside a partition, at its onset and later.
+func runUnreachableFloor(r *run) {
+	const hitKey, writtenKey = "stock:{floors}:hit", "order:{floors}:written"
+	r.measureCalm()
+	leaderRegion, regionIndex := r.findLeader().Region, r.findFollowerRegionIndex()
+	connect := func(region string) *redis.Client {
+		return redis.NewClient(&redis.Options{Addr: r.cluster.GetManifest().SelectNodes(topology.RoleCache, region)[0].RESPAddress})
+	}
+	writer, reader := connect(leaderRegion), connect(regions[regionIndex])
+	defer func() { r.require(errors.Join(writer.Close(), reader.Close())) }()
+	r.require(errors.Join(writer.Ping(r.ctx).Err(), reader.Do(r.ctx, "FGET", hitKey).Err()))
+	r.isolate(regions[regionIndex], regions[regionIndex])
+	floor, err := writer.Do(r.ctx, "FCOMMIT", "SET", writtenKey, "1").Int64()
+	r.require(err)
+	measureHit := func() time.Duration {
+		startedAt, pipeline := time.Now(), reader.Pipeline()
+		pipeline.Do(r.ctx, "FGET", writtenKey, "AFTER", floor)
+		pipeline.Do(r.ctx, "FGET", hitKey)
+		_, err := pipeline.Exec(r.ctx)
+		r.require(err)
+		return time.Since(startedAt)
+	}
+	r.expectWithin("hit behind the floor at the onset", measureHit(), 500*time.Millisecond)
+	var latencies []time.Duration
+	for range 50 {
+		latencies = append(latencies, measureHit())
+		r.sleep(100 * time.Millisecond)
+	}
+	r.expectWithin("hit behind the floor in the next 5 s, max", slices.Max(latencies), 10*time.Millisecond)
+	r.heal()
+	r.waitUntilCurrent(regions[regionIndex])
+}
+
+// bypassBytesPerWrite is about twice what all bypass streams of the default cluster send for a write of the mix.
+const bypassBytesPerWrite = 3000
+
+// runBypassLimit raises a feed in small steps, until the streams are well past max_bypass_bandwidth.
+func runBypassLimit(r *run) {
+	const stepCount = 20
+	// The catalog's load has moved the streams to the replicas, and a new process starts on a member.
+	r.restartAndWait([]string{roleCache})
+	calm, rates := r.measureCalm(), r.options.computeRates()
+	r.reportValue("calm: bypass bytes/s", calm.computeMetricRate(metricBypassBytes, topology.RoleSource), formatBytes)
+	var peakBytes float64
+	feeding := r.measure(func() {
+		for step := range stepCount {
+			rates.FeedRows = 8 * rates.Writes * float64(step+1) / stepCount
+			r.require(r.driver.SetRates(rates))
+			second := r.measureFor(r.getDuration(20*time.Second) / stepCount)
+			peakBytes = max(peakBytes, second.computeMetricRate(metricBypassBytes, topology.RoleSource))
+		}
+	})
+	r.expectAtLeast("peak bypass bytes/s", peakBytes, 0.5*float64(r.config.Escalation.MaxBypassBandwidth), formatBytes)
+	r.expectTargetFreshShare("feed", feeding.Interval)
+	r.expectWithin("read after an own write, p99", feeding.FindSeries(workload.SeriesOwnRead).P99, 20*time.Millisecond)
+}
+
+// runBulkLoad inserts the catalog of other stores as fast as the source admits it.
+func runBulkLoad(r *run) {
+	calm, keyCount := r.measureCalm(), max(minKeyCount, int(bulkLoadKeyCount*r.options.Scale))
+	loading := r.measure(func() {
+		output, err := exec.CommandContext(r.ctx, r.options.Executable, "load", "--dir", r.getPath(clusterDirectoryName),
+			"--first-store", fmt.Sprint(storeCount), "--stores", fmt.Sprint(max(1, keyCount/10_000)), "--keys", fmt.Sprint(keyCount),
+			"--no-check", "--duration", "1s", "--read-rate", "100", "--write-rate", "10").CombinedOutput()
+		if err != nil {
+			r.fail(fmt.Errorf("load key_count=%d: %w: %s", keyCount, err, output))
+		}
+	})
+	r.reportValue("bulk load: rows/s", loading.ComputeRate(int64(keyCount)), formatCount)
+	r.expectTargetFreshShare("bulk load", loading.Interval)
+	r.expectRatio("checkout p99", loading.FindSeries(workload.SeriesCheckout).P99, calm.FindSeries(workload.SeriesCheckout).P99, 2)
+	r.reportValue("bulk load: slowest commit", float64(loading.Writes.MaxLatency), formatLatency)
 }

@@ -50,6 +50,7 @@ func Open(env *environment.Environment) (*Database, error) {
 	directory := env.FileSystem.PathJoin(env.DataDirectory, storeDirectoryName)
 	store, err := storage.Open(storage.Options{
 		FileSystem: env.FileSystem, Directory: directory, Logger: env.Logger, TailBytes: tailBytes, CacheBytes: env.Config.Load().Storage.CacheMemory,
+		SetBulkPause: env.WriteDelay.SetOwnBulkPause,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open directory=%s: %w", directory, err)

@@ -1,0 +1,39 @@
+package storage
+
+import "time"
+
+// Bulk writes slow down as level 0 deepens, or as a memtable outgrows a flush in progress, so that neither reaches
+// the limit at which every write stops (journal/compaction-debt.md).
+const (
+	// The rate is unlimited up to minDebtSublevels and zero at maxDebtSublevels. Halfway it is one memtable a second.
+	minDebtSublevels = 14
+	maxDebtSublevels = maxSublevelCount - 4
+	// The same holds for the size of the active memtable, as a multiple of its size at a flush.
+	minDebtGrowth = 1
+	maxDebtGrowth = 0.95 * maxMemtableGrowth
+	// sublevelPollInterval applies while level 0 has over minDebtSublevels.
+	sublevelPollInterval = 50 * time.Millisecond
+)
+
+// computeBulkPause returns the least time for each MiB of bulk writes, or zero.
+func computeBulkPause(sublevelCount, memtableBytes, flushBytes int64) time.Duration {
+	computeSeconds := func(debt, minDebt, maxDebt float64) float64 {
+		return max(0, debt-minDebt) / max(maxDebt-debt, (maxDebt-minDebt)/100)
+	}
+	secondsPerMemtable := max(computeSeconds(float64(sublevelCount), minDebtSublevels, maxDebtSublevels),
+		computeSeconds(float64(memtableBytes)/float64(flushBytes), minDebtGrowth, maxDebtGrowth))
+	return time.Duration(secondsPerMemtable * float64(time.Second) * (1 << 20) / float64(flushBytes))
+}
+
+// trackSublevels follows a flush, and returns when level 0 is shallow. Pebble's metrics can wait for the disk, so the
+// writer never reads them.
+func (g *generation) trackSublevels() error {
+	defer g.sublevelCount.Store(0)
+	for ; !g.isEnding(); time.Sleep(sublevelPollInterval) {
+		count := int64(g.db.Metrics().Levels[0].Sublevels)
+		if g.sublevelCount.Store(count); count <= minDebtSublevels {
+			break
+		}
+	}
+	return nil
+}
