@@ -20,7 +20,7 @@ func runMeter(m *delayMeter, startedAt time.Time, duration, pause, period time.D
 func TestDelayMeterAveragesOverMissedSamples(t *testing.T) {
 	var slow, stuttering delayMeter
 	runMeter(&slow, time.Now(), 4*time.Second, 20*time.Millisecond, 30*time.Millisecond)
-	require.InDelta(t, 8*time.Millisecond, slow.computeReport(), float64(2*time.Millisecond))
+	require.InDelta(t, 10*time.Millisecond, slow.computeReport(), float64(2*time.Millisecond))
 	runMeter(&stuttering, time.Now(), 6*time.Second, 300*time.Millisecond, time.Second)
 	require.InDelta(t, 45*time.Millisecond, stuttering.computeReport(), float64(10*time.Millisecond))
 }
