@@ -6,12 +6,12 @@ package rowcache
 // entries for the distinct keys that are read in one horizon, divided by its own (journal/complete-partitions.md).
 const (
 	// A score of minLoadScore loads a partition. It is below one because the last miss of a request costs a whole fill.
-	minLoadScore = 1. / 2
+	minLoadScore = 1. / 3
 	// minIdleMemoryScore applies while half of the memory is unused. The fills so far have then cost about a transfer.
 	minIdleMemoryScore = 1. / 8
 	// A partition is dropped once its score over keptHorizonCount horizons has been below minKeptScore for
 	// minFailedRoundCount rounds, so that a burst of misses does not drop it.
-	minKeptScore        = 1. / 3
+	minKeptScore        = 1. / 5
 	keptHorizonCount    = 2
 	minFailedRoundCount = 15
 	// retryRoundCount rounds follow a failed load.

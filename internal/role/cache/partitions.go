@@ -52,7 +52,7 @@ func (c *Cache) ReadPartition(request partition.Request) (*partition.Transfer, e
 
 // choosePartitions loads and drops partitions until the dataset ends.
 func (d *dataset) choosePartitions() {
-	for watch.Sleep(d.ctx, planInterval) {
+	for watch.WaitForTick(d.ctx, d.cache.env.Self.Name, planInterval) {
 		select {
 		case <-d.ctx.Done():
 		case <-d.planSignals:
