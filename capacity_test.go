@@ -4,9 +4,11 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -52,8 +54,8 @@ type modelCache struct {
 	// core is a lock that is held from a read of a socket until the next.
 	core chan struct{}
 	// lookupLock also charges the core for deferred reads, which follow no read of a socket.
-	lookupLock          chan struct{}
-	slowdown, readCount atomic.Int64
+	lookupLock                       chan struct{}
+	slowdown, readCount, lookupCount atomic.Int64
 	// hasNoUpstream makes every miss wait until it is refused.
 	hasNoUpstream atomic.Bool
 }
@@ -69,6 +71,7 @@ func (c *modelCache) ReadResident(batch *lookup.Batch) bool {
 	var cost time.Duration
 	for items := range batch.IterateRequests() {
 		cost += ownReadCost
+		c.lookupCount.Add(1)
 		if !c.ownedSlots.Contains(keyspace.ComputeSlot(items[0].Key)) {
 			cost += ownReadCost
 		}
@@ -138,30 +141,79 @@ func (s *modelSocket) Read(data []byte) (int, error) {
 }
 
 type modelFleet struct {
-	t       *testing.T
-	caches  []*modelCache
-	clients []*freshpath.Client
-	random  *rand.Rand
+	t *testing.T
+	// caches and clients are those of the first of regions.
+	modelRegion
+	regions []modelRegion
+	// tables are read in equal shares.
+	tables []string
+	random *rand.Rand
+	// dialCount counts the connections of all clients, and remoteDialCount those to another region.
+	dialCount, remoteDialCount atomic.Int64
 }
 
+type modelRegion struct {
+	caches  []*modelCache
+	clients []*freshpath.Client
+}
+
+// modelShape has the counts of each region. Regions are regionDistance apart for each step of their indexes.
+type modelShape struct{ regionCount, cacheCount, clientCount int }
+
+const regionDistance = 30 * time.Millisecond
+
 func runWithFleet(t *testing.T, cacheCount, clientCount int, test func(*testing.T, *modelFleet)) {
+	runWithRegions(t, modelShape{1, cacheCount, clientCount}, config.Default(), test)
+}
+
+func runWithRegions(t *testing.T, shape modelShape, configuration *config.Config, test func(*testing.T, *modelFleet)) {
 	synctest.Test(t, func(t *testing.T) {
-		f, network, placement := &modelFleet{t: t, random: rand.New(rand.NewPCG(1, 1))}, simnet.New(), &topology.Map{}
-		for i := range cacheCount {
-			placement.Nodes = append(placement.Nodes, testenv.NewNode(fmt.Sprint("cache", i), topology.RoleCache))
+		f := &modelFleet{t: t, tables: []string{"stock"}, random: rand.New(rand.NewPCG(1, 1))}
+		network, placement, regionIndexes := simnet.New(), &topology.Map{}, map[string]int{}
+		for i := range shape.regionCount * shape.cacheCount {
+			node := testenv.NewNode(fmt.Sprint("cache", i), topology.RoleCache)
+			node.Region = fmt.Sprint("r", i/shape.cacheCount)
+			regionIndexes[node.Name], regionIndexes[node.Region] = i/shape.cacheCount, i/shape.cacheCount
+			placement.Nodes = append(placement.Nodes, node)
 		}
-		for _, assignment := range placement.ListAssignments("r1") {
-			c := &modelCache{ownedSlots: assignment.Slots, core: make(chan struct{}, 1), lookupLock: make(chan struct{}, 1)}
-			c.env = testenv.New(t, network, placement, assignment.Caches[0].Name, config.Default())
-			c.startServer(t)
-			f.caches = append(f.caches, c)
+		network.SetLinks(slices.Collect(maps.Keys(regionIndexes)), func(from, to string) simnet.Link {
+			return simnet.Link{Delay: (time.Duration(regionIndexes[from]-regionIndexes[to]) * regionDistance / 2).Abs()}
+		})
+		f.regions = make([]modelRegion, shape.regionCount)
+		for regionIndex := range f.regions {
+			region, name := &f.regions[regionIndex], fmt.Sprint("r", regionIndex)
+			for _, assignment := range placement.ListAssignments(name) {
+				c := &modelCache{ownedSlots: assignment.Slots}
+				c.core, c.lookupLock = make(chan struct{}, 1), make(chan struct{}, 1)
+				owner := assignment.Caches[0].Name
+				c.env = testenv.New(t, network.NewHost(owner), placement, owner, configuration)
+				c.startServer(t)
+				region.caches = append(region.caches, c)
+			}
+			host := network.NewHost(name)
+			options := freshpath.Options{Addresses: []string{region.caches[0].env.Self.RESPAddress}}
+			options.DialContext = func(ctx context.Context, address string) (net.Conn, error) {
+				if f.dialCount.Add(1); regionIndexes[strings.TrimSuffix(address, ":3")] != regionIndex {
+					f.remoteDialCount.Add(1)
+				}
+				return host.Dial(ctx, address)
+			}
+			region.clients = make([]*freshpath.Client, shape.clientCount)
+			var dials sync.WaitGroup
+			for i := range region.clients {
+				dials.Go(func() {
+					var err error
+					region.clients[i], err = freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), options)
+					assert.NoError(t, err)
+				})
+			}
+			dials.Wait()
+			for _, client := range region.clients {
+				require.NotNil(t, client)
+				defer func() { assert.NoError(t, client.Close()) }()
+			}
 		}
-		for range clientCount {
-			client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), freshpath.Options{Addresses: []string{"cache0:3"}, DialContext: network.Dial})
-			require.NoError(t, err)
-			defer func() { assert.NoError(t, client.Close()) }()
-			f.clients = append(f.clients, client)
-		}
+		f.modelRegion = f.regions[0]
 		test(t, f)
 	})
 }
@@ -173,17 +225,48 @@ type loadResult struct {
 	p99, p999 time.Duration
 	// refusalP99 omits the reads of the first second, which are deferred until their queue is known not to drain.
 	refusalP99, maxRefusalLatency time.Duration
+	// answeredShares is indexed like modelFleet.tables. remoteShare is that of the lookups outside the first region.
+	answeredShares []float64
+	remoteShare    float64
 }
 
-// offerLoad offers Poisson arrivals at a multiple of the fleet's capacity.
+// takeRemoteShare returns the share of the lookups since the last call that were outside the first region.
+func (f *modelFleet) takeRemoteShare() float64 {
+	var counts [2]float64
+	for i, region := range f.regions {
+		for _, c := range region.caches {
+			counts[min(i, 1)] += float64(c.lookupCount.Swap(0))
+		}
+	}
+	return counts[1] / (counts[0] + counts[1])
+}
+
+// offerLoad offers the first region Poisson arrivals at a multiple of its capacity.
 func (f *modelFleet) offerLoad(load float64, duration time.Duration) loadResult {
+	return f.offerLoadTo(f.modelRegion, load, duration)
+}
+
+// offerLoadEverywhere is offerLoad for the caches and clients of all regions.
+func (f *modelFleet) offerLoadEverywhere(load float64, duration time.Duration) loadResult {
+	var all modelRegion
+	for _, region := range f.regions {
+		all.caches, all.clients = append(all.caches, region.caches...), append(all.clients, region.clients...)
+	}
+	return f.offerLoadTo(all, load, duration)
+}
+
+func (f *modelFleet) offerLoadTo(region modelRegion, load float64, duration time.Duration) loadResult {
+	offeredCounts, answeredShares := make([]float64, len(f.tables)), make([]float64, len(f.tables))
 	var mutex sync.Mutex
 	var reads sync.WaitGroup
 	latencies := map[bool][]time.Duration{}
 	var laterRefusals []time.Duration
-	readInterval := ownReadCost / time.Duration(len(f.caches))
+	readInterval := ownReadCost / time.Duration(len(region.caches))
 	for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(time.Duration(f.random.ExpFloat64() * float64(readInterval) / load)) {
-		client, key := f.clients[f.random.IntN(len(f.clients))], fmt.Sprintf("stock:{%d}", f.random.Uint32())
+		client, choice := region.clients[f.random.IntN(len(region.clients))], f.random.Uint32()
+		tableIndex := int(choice) % len(f.tables)
+		key := fmt.Sprintf("%s:{%d}", f.tables[tableIndex], choice)
+		offeredCounts[tableIndex]++
 		reads.Go(func() {
 			sentAt := time.Now()
 			results, err := client.NewSession().GetMany(context.Background(), slices.Repeat([]string{key}, keysPerRead))
@@ -191,19 +274,26 @@ func (f *modelFleet) offerLoad(load float64, duration time.Duration) loadResult 
 			mutex.Lock()
 			defer mutex.Unlock()
 			latencies[isAnswered] = append(latencies[isAnswered], time.Since(sentAt))
-			if !isAnswered && sentAt.Sub(startedAt) >= time.Second {
+			if isAnswered {
+				answeredShares[tableIndex]++
+			} else if sentAt.Sub(startedAt) >= time.Second {
 				laterRefusals = append(laterRefusals, time.Since(sentAt))
 			}
 		})
 	}
 	reads.Wait()
+	for i, count := range offeredCounts {
+		answeredShares[i] /= count
+	}
 	answers, refusals := latencies[true], latencies[false]
 	result := loadResult{
 		goodput: float64(len(answers)) / float64(duration/readInterval), answeredShare: float64(len(answers)) / float64(len(answers)+len(refusals)),
 		p99: computeQuantile(answers, 0.99), p999: computeQuantile(answers, 0.999),
 		refusalP99: computeQuantile(laterRefusals, 0.99), maxRefusalLatency: slices.Max(append(refusals, 0)),
+		answeredShares: answeredShares, remoteShare: f.takeRemoteShare(),
 	}
-	f.t.Logf("load=%v goodput=%.3f answered=%.4f p99=%v p99.9=%v refusal_p99=%v", load, result.goodput, result.answeredShare, result.p99, result.p999, result.refusalP99)
+	f.t.Logf("load=%v goodput=%.3f answered=%.4f p99=%v p99.9=%v refusal_p99=%v remote=%.3f", load, result.goodput,
+		result.answeredShares, result.p99, result.p999, result.refusalP99, result.remoteShare)
 	return result
 }
 

@@ -329,3 +329,21 @@ func TestIdleClientSendsLittleAndSurvivesRebootOfEveryCache(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestLimitOfOpenReadsRefusesLooseBudgetsFirst(t *testing.T) {
+	runWithOptions(t, freshpath.Options{HedgeDelay: time.Second}, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		readKey := func(key string) error {
+			_, err := client.NewSession().Get(context.Background(), key)
+			return err
+		}
+		cluster.update(func() { cluster.readCost = time.Microsecond })
+		var reads sync.WaitGroup
+		for range 32768 {
+			reads.Go(func() { assert.NoError(t, readKey("stock:1")) })
+		}
+		synctest.Wait()
+		require.Equal(t, freshpath.RefusalOverloaded, getRefusalCode(readKey("rec:1")))
+		require.NoError(t, readKey("order:1"))
+		reads.Wait()
+	})
+}

@@ -22,7 +22,7 @@ const (
 	// and otherwise every idleRefreshInterval. Old routes cost a hop, because any cache answers any key.
 	refreshInterval       = 2 * time.Second
 	idleRefreshInterval   = 20 * time.Second
-	minRequestsPerRefresh = 20
+	minRequestsPerRefresh = 400
 	// A client with a local cache refreshes every localCacheRefreshInterval, to renew its discovery.LocalCacheLease.
 	localCacheRefreshInterval = 500 * time.Millisecond
 	// minRefreshInterval limits the refreshes that keys of unknown tables cause.

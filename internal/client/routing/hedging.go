@@ -24,7 +24,8 @@ var errNoPeer = errors.New("no node holds the key")
 
 // hedger continues a read whose first attempt was late, failed, or was not final. A further attempt is one of:
 //   - a failover from a peer that has failed or is silent, which adds no load and is free;
-//   - a hedge of an overdue attempt, which the RetryBudget must admit;
+//   - a hedge of an overdue attempt, which the RetryBudget must admit. It goes only to spare capacity, and is
+//     refunded if it wins against a node that has reported an excess;
 //   - a retry after a reply, which the circuitBreaker must admit too. If it succeeds, the read
 //     has only moved off a stale node, and the budget is refunded. Otherwise it is charged twice.
 type hedger struct {
@@ -37,9 +38,9 @@ type hedger struct {
 	// laterOutcomes receives those of all attempts but the request of Read.
 	laterOutcomes chan outcome
 	// hedgeAt is the elapsed time at which the latest attempt is overdue.
-	hedgeAt                time.Duration
-	startedAt              time.Time
-	replyCount, retryCount int
+	hedgeAt                            time.Duration
+	startedAt                          time.Time
+	replyCount, retryCount, hedgeCount int
 	// isRefused says that a reply has forbidden further attempts, and isShed that they may go only to spare capacity.
 	isRefused, isShed, isAnswered bool
 	// failure is the cause to give for items that no peer has answered or refused.
@@ -66,6 +67,9 @@ func (h *hedger) run(ctx context.Context) {
 	}
 	for _, cancel := range h.cancels {
 		cancel()
+	}
+	if h.hedgeCount > 0 && h.isAnswered && h.attempts[0].isOpen && h.peer.estimateExcess(h.pool.clock.Now()) > 0 {
+		h.pool.RetryBudget.settleRetries(h.hedgeCount, true)
 	}
 	if h.retryCount > 0 {
 		h.pool.RetryBudget.settleRetries(h.retryCount, h.isAnswered)
@@ -155,7 +159,7 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	next := h.selectPeer(isRetry, func(peer *Peer) bool {
 		switch {
 		case h.isShed:
-			return peer.estimateExcess(now) < busyExcess
+			return peer.hasSpareCapacity(now)
 		case isRetry || mayFailOver:
 			return true
 		}
@@ -176,6 +180,8 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 		}
 		if isRetry {
 			h.retryCount++
+		} else {
+			h.hedgeCount++
 		}
 	}
 	h.startAttempt(ctx, next, isRetry)
@@ -192,7 +198,7 @@ func (o *ReadOptions) acceptsHedge(peer, first *Peer, elapsed time.Duration, now
 	case isRemote || !first.isConnected():
 		dialDelay = hedgeDialDelay
 	}
-	return elapsed >= dialDelay && peer.estimateExcess(now) == 0
+	return elapsed >= dialDelay && peer.hasSpareCapacity(now)
 }
 
 // hasHedgeTarget takes no lock.

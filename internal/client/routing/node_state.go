@@ -9,12 +9,18 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/transport/admission"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
-	// busyExcess is the lookup.NodeState.Excess from which a node is sent none of another's reads, and from which its
-	// own callers connect to other regions.
-	busyExcess = lookup.ExcessSteps / 2
+	// Callers connect to other regions once a node's lookup.NodeState.Excess has reached remoteDialExcess.
+	remoteDialExcess = lookup.ExcessSteps / 2
+	// A read costs foreignReadCost times as much on a cache of the same region, which lacks its keys.
+	foreignReadCost = 2
+	// sheddingLifetime is how long a node that has reported lookup.NodeState.IsShedding gets none of another's reads.
+	// While the caller has an excess to move, it asks for the state again every stateProbeInterval.
+	sheddingLifetime   = 20 * time.Second
+	stateProbeInterval = 3 * time.Second
 	// A wait for a floor excuses the node's late reads for floorWaitFactor times as long, up to maxFloorExcuse.
 	floorWaitFactor = 4
 	maxFloorExcuse  = time.Second
@@ -79,20 +85,51 @@ func (p *Peer) estimateDeclinedShare(now clock.Time) int {
 	return p.estimateExcess(now)
 }
 
+func (p *Peer) isShedding(now clock.Time) bool {
+	report := p.report.Load()
+	return report != nil && report.IsShedding && now.Sub(report.receivedAt) < sheddingLifetime
+}
+
+// probeState sends a read without keys if the report is old. A real read would pay the round trip for a refusal.
+func (p *Peer) probeState(now clock.Time) {
+	report, caller := p.report.Load(), p.link.Load().caller
+	if report == nil || caller == nil || now.Sub(report.receivedAt) < stateProbeInterval ||
+		!p.report.CompareAndSwap(report, &stateReport{report.NodeState, now}) {
+		return
+	}
+	request := appendRequest(nil, &lookup.Batch{}, nil, 0)
+	// The Peer notices a failure of the connection by itself.
+	_, _ = caller.StartCall(wire.MethodHedge, wire.EncodeBytes(request), func(payload []byte, err error) {
+		if err == nil {
+			p.observeReply(payload)
+		}
+	})
+}
+
+// hasSpareCapacity reports whether the node may get a hedge, or a read that another has shed.
+func (p *Peer) hasSpareCapacity(now clock.Time) bool {
+	return p.estimateExcess(now) == 0 && !p.isShedding(now)
+}
+
 // divertExcess returns the peer for a read that first would get. Each read draws a number, and goes to the nearest
-// peer whose reported excess is below it. So load moves in growing shares, and only to nodes with much less of it.
+// peer whose reported excess is below it. So load moves in growing shares, and only to nodes with less of it.
 func (o *ReadOptions) divertExcess(first *Peer, now clock.Time) *Peer {
 	draw, excess := rand.IntN(lookup.ExcessSteps), first.estimateExcess(now)
 	if draw >= first.estimateDeclinedShare(now) {
 		return first
 	}
 	for _, peer := range o.rankPeers(make([]*Peer, 0, 16), 0) {
-		isRemote := o.isRemote(peer)
+		isRemote, declinedShare := o.isRemote(peer), peer.estimateDeclinedShare(now)
+		if !isRemote {
+			declinedShare *= foreignReadCost
+		}
 		switch {
 		case peer == first || peer.IsEjected() || isRemote && draw >= excess:
-		case draw*busyExcess < peer.estimateDeclinedShare(now)*lookup.ExcessSteps:
+		case peer.isShedding(now):
+			peer.probeState(now)
+		case draw < declinedShare:
 		case isRemote && !peer.isConnected():
-			if excess >= busyExcess {
+			if excess >= remoteDialExcess {
 				peer.FindCaller()
 			}
 		case peer.FindCaller() != nil:
@@ -100,14 +137,4 @@ func (o *ReadOptions) divertExcess(first *Peer, now clock.Time) *Peer {
 		}
 	}
 	return first
-}
-
-// hasOtherPeer reports whether a peer other than excluded has at most maxExcess, and is not silent. It takes no lock.
-func (o *ReadOptions) hasOtherPeer(excluded *Peer, maxExcess int, now clock.Time) bool {
-	for _, peer := range o.Peers {
-		if peer != excluded && !peer.IsSilent() && peer.estimateExcess(now) <= maxExcess {
-			return true
-		}
-	}
-	return false
 }

@@ -110,11 +110,16 @@ func (p *Peer) estimateLatency() time.Duration {
 func (p *Peer) divertsRead(next *Peer, now clock.Time) bool {
 	score, balancedAt := p.slowScore.Load(), p.balancedAt.Load()
 	if now.Sub(clock.Time(balancedAt)).Abs() >= balanceInterval && p.balancedAt.CompareAndSwap(balancedAt, int64(now)) {
-		if p.estimateLatency() <= slowFactor*next.estimateLatency()+slowMargin || p.isWaitingForFloors(now) {
+		switch {
+		case p.estimateLatency() <= slowFactor*next.estimateLatency()+slowMargin || p.isWaitingForFloors(now):
 			score = max(score-1, 0)
-		} else {
-			score = min(score+2, minSlowScore+diversionSteps-1)
+		case p.estimateExcess(now) > 0:
+			// The node has confirmed it.
+			score += 8
+		default:
+			score += 2
 		}
+		score = min(score, minSlowScore+diversionSteps-1)
 		p.slowScore.Store(score)
 	}
 	return score > minSlowScore && rand.Int32N(diversionSteps) < score-minSlowScore &&

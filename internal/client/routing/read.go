@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -264,13 +265,16 @@ func (r *Read) AcceptOverload() bool {
 // has refused for the read's size or for its own upstream, as the others would.
 func (r *Read) handleOverload(peer *Peer) (isRetriable bool) {
 	now := r.pool.clock.Now()
-	if peer.estimateExcess(now) == 0 {
+	excess := peer.estimateExcess(now)
+	if excess == 0 {
 		return false
 	}
-	if r.options.hasOtherPeer(peer, busyExcess-1, now) {
+	isAvailable := func(other *Peer) bool { return !other.IsEjected() && other.hasSpareCapacity(now) }
+	if slices.ContainsFunc(r.options.Peers, isAvailable) {
 		return true
 	}
-	if r.throttle == &peer.throttle && !r.isUnsent {
+	if r.throttle == &peer.throttle && !r.isUnsent && excess >= minThrottleExcess &&
+		now.Sub(r.sentAt) < maxThrottleLatency {
 		r.throttle.recordShedRead(r.shedRank)
 	}
 	return false

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/client/routing"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
@@ -35,6 +36,9 @@ type fakeNode struct {
 	// refusalCode, unless it is zero, is the lookup.Code with which it refuses at once.
 	refusalCode atomic.Int64
 	isPaused    atomic.Bool
+	// floorDelay is how long a read with a floor waits for it.
+	floorDelay atomic.Int64
+	env        *environment.Environment
 }
 
 func (n *fakeNode) ReadResident(*lookup.Batch) bool {
@@ -51,6 +55,9 @@ func (n *fakeNode) ReadPending(ctx context.Context, batch *lookup.Batch) {
 		return
 	}
 	watch.Sleep(ctx, time.Duration(n.delay.Load()))
+	if batch.HasWaitedForFloor = batch.Items[0].Floor > 0 && n.floorDelay.Load() > 0; batch.HasWaitedForFloor {
+		watch.Sleep(ctx, time.Duration(n.floorDelay.Load()))
+	}
 	for i := range batch.Items {
 		batch.Items[i].Answer = lookup.Answer{State: lookup.StateAnswered, Found: true, Value: []byte(n.name), Version: 1, AsOf: freshness.CommitIndex(n.asOf.Load())}
 	}
@@ -67,7 +74,7 @@ func startNodes(t *testing.T) (first, second *fakeNode, readKey func(floor fresh
 		node.asOf.Store(10)
 		env := testenv.New(t, network, &topology.Map{Nodes: []topology.Node{testenv.NewNode(node.name, topology.RoleReplica)}}, node.name, nil)
 		serving.RegisterReadService(env, nil, node)
-		env.Server.Guard = node
+		env.Server.Guard, node.env = node, env
 		node.stop = testenv.Serve(t, env)
 		options.Peers = append(options.Peers, pool.GetPeer(env.Self.NodeAddress))
 	}
@@ -277,4 +284,40 @@ func (n *fakeNode) AdmitConnection(ctx context.Context, _ *wire.Conn, _ string) 
 
 func (*fakeNode) RequireTLS(serve func(context.Context, net.Conn)) func(context.Context, net.Conn) {
 	return serve
+}
+
+func TestWaitsForFloorsDoNotEjectPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		first.floorDelay.Store(int64(60 * time.Millisecond))
+		offerMix := func() {
+			for range 100 {
+				readKey(5)
+				readKey(5)
+				readKey(5)
+				readKey(0)
+				time.Sleep(5 * time.Millisecond)
+			}
+		}
+		offerMix()
+		first.readCount.Store(0)
+		second.readCount.Store(0)
+		offerMix()
+		require.EqualValues(t, 400, first.readCount.Load())
+		require.Positive(t, second.readCount.Load(), "hedges")
+	})
+}
+
+func TestPeerThatIsCatchingUpLosesItsReadsAndRegainsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		first.env.Admission.SetCatchingUp(true)
+		offerReads(t, time.Second, readKey)
+		require.Less(t, first.readCount.Load(), int64(200))
+		first.env.Admission.SetCatchingUp(false)
+		offerReads(t, 500*time.Millisecond, readKey)
+		second.readCount.Store(0)
+		offerReads(t, 100*time.Millisecond, readKey)
+		require.Zero(t, second.readCount.Load())
+	})
 }

@@ -12,9 +12,13 @@ import (
 const (
 	// throttleFactor reads are refused in the client for each that a node has shed.
 	throttleFactor = 3
+	// That needs a lasting lookup.NodeState.Excess of minThrottleExcess, so that occasional refusals are not multiplied.
+	minThrottleExcess = lookup.ExcessSteps * 15 / 16
 	// The throttle ends when no read has come for idleFactor times their mean interval, or for maxThrottleGap.
 	idleFactor     = 8
 	maxThrottleGap = time.Second
+	// A refusal that takes maxThrottleLatency is from the backlog of the overload's start, and says nothing of its rate.
+	maxThrottleLatency = 200 * time.Millisecond
 )
 
 // throttle refuses reads that an overloaded node would shed. With few reads in each packet, a refusal costs the node
@@ -27,11 +31,11 @@ type throttle struct {
 	meanInterval time.Duration
 }
 
-// recordShedRead owes no more than the reads of admission.TargetDelay, so that the node's queue does not run empty.
+// recordShedRead owes at most the reads of half a TargetDelay, so that the node's queue does not run empty.
 func (t *throttle) recordShedRead(rank lookup.ShedRank) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maxCount := max(throttleFactor, int(admission.TargetDelay/max(t.meanInterval, time.Microsecond)))
+	maxCount := max(throttleFactor, int(admission.TargetDelay/2/max(t.meanInterval, time.Microsecond)))
 	t.owedCounts[rank] = min(t.owedCounts[rank]+throttleFactor, maxCount)
 }
 

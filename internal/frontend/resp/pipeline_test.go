@@ -234,3 +234,21 @@ func TestSheddingRefusesOnlyReads(t *testing.T) {
 		require.EqualValues(t, 7, testutil.ToFloat64(f.server.metrics.shedKeys))
 	})
 }
+
+func TestSheddingRefusesLooseBudgetsFirst(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, _ *client) {
+		serverSide, clientSide := net.Pipe()
+		connection := f.newConnection(serverSide)
+		const queueingDelay = 2 * admission.MaxOverloadDelay
+		orderRank, stockRank := f.env.FindShedRank([]byte("order")), f.env.FindShedRank([]byte("stock"))
+		testenv.StartShedding(f.env, queueingDelay, orderRank, stockRank)
+		input := encodeCommand("GET", "stock:a") + encodeCommand("EXISTS", "order:a") +
+			encodeCommand("EXISTS", "stock:a", "order:a")
+		go func() {
+			_, err := connection.ConsumeInput(copy(connection.AcquireBuffer(), input), queueingDelay)
+			assert.NoError(t, err)
+		}()
+		replies := (&client{t: t, reader: bufio.NewReader(clientSide)}).readReplies(3)
+		require.Equal(t, []string{"-STALE overloaded " + admission.RefusalReason, "0", "0"}, replies)
+	})
+}

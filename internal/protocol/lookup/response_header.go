@@ -20,6 +20,8 @@ type NodeState struct {
 	QueueDelay time.Duration
 	// Excess is the share of its reads, below ExcessSteps, that callers should send to a node with spare capacity.
 	Excess uint8
+	// IsShedding says that the node refuses reads for an overload.
+	IsShedding bool
 	// IsCatchingUp says that the node passes reads to a current peer, as after a start or a pause.
 	IsCatchingUp bool
 }
@@ -43,6 +45,7 @@ const (
 	tagQueueDelay
 	tagExcess
 	tagCatchingUp
+	tagShedding
 )
 
 func (h *ResponseHeader) appendHeader(buffer []byte, items []Item) []byte {
@@ -60,6 +63,7 @@ func (h *ResponseHeader) appendHeader(buffer []byte, items []Item) []byte {
 		buffer = codec.AppendUintField(buffer, tagQueueDelay, h.QueueDelay)
 		buffer = codec.AppendUintField(buffer, tagExcess, h.Excess)
 		buffer = codec.AppendBoolField(buffer, tagCatchingUp, h.IsCatchingUp)
+		buffer = codec.AppendBoolField(buffer, tagShedding, h.IsShedding)
 	}
 	return codec.EndFields(buffer)
 }
@@ -71,6 +75,7 @@ func ReadResponseHeader(decoder *codec.Decoder) ResponseHeader {
 		header.blockedViews = keyspace.DecodeViewSet(fields.GetString(tagBlockedViews))
 		header.HasWaitedForFloor, header.IsCatchingUp = fields.GetBool(tagFloorWait), fields.GetBool(tagCatchingUp)
 		header.QueueDelay = min(fields.GetDuration(tagQueueDelay), MaxDuration)
+		header.IsShedding = fields.GetBool(tagShedding)
 		header.Excess = uint8(min(fields.GetUint(tagExcess), ExcessSteps-1))
 	}
 	return header

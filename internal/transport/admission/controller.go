@@ -59,7 +59,7 @@ type Controller struct {
 	isOverloaded bool
 	deferred     deferredQueue
 	meter        excessMeter
-	ranks        rankCounts
+	ranks        rankSelector
 }
 
 // standingQueue has the mean delays of consecutive intervals that exceed MaxOverloadDelay.
@@ -104,25 +104,25 @@ func (c *Controller) AdmitRead(delay time.Duration, rank lookup.ShedRank, isHedg
 	}
 	decision := c.decideRead(delay, rank)
 	c.recordReads(delay, 1, decision >= DecisionDefer)
-	c.ranks.arrivedCounts[rank]++
+	c.ranks.current.countRead(c.ranks.rankPolicy, delay, rank, decision)
 	switch decision {
 	case DecisionDefer:
 		c.meter.shedCount++
 	case DecisionRefuse:
-		c.ranks.servedCount++
-		c.ranks.recordRefusal(rank)
 		c.recordRefusals(1)
 	default:
-		c.ranks.servedCount++
+		c.ranks.limitShedMisses()
 	}
 	return decision
 }
 
 func (c *Controller) decideRead(delay time.Duration, rank lookup.ShedRank) Decision {
 	switch {
-	case c.level == maxLevel:
+	case c.level == 0:
+		return DecisionServe
+	case c.level == maxLevel || c.isOverloaded && rank != c.ranks.marginalRank:
 		return c.ranks.decideInOverload(delay, rank)
-	case c.level == 0 || delay <= TargetDelay || c.ranks.isProtected(delay, rank):
+	case delay <= TargetDelay && !c.deferred.hasRankBelow(rank):
 		return DecisionServe
 	case c.deferred.byteCount < maxDeferredBytes:
 		return DecisionDefer
@@ -135,26 +135,26 @@ func (c *Controller) RecordShedMiss() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.current.unservedCount++
-	c.ranks.recordRefusal(c.ranks.marginalRank)
-	c.ranks.recordShedMisses(1)
+	c.ranks.current.shedMissCount++
 	c.recordRefusals(1)
 }
 
-// recordRefusals takes reads that were counted as served.
 func (c *Controller) recordRefusals(readCount int) {
 	c.refusedCount.Add(uint64(readCount))
 	c.meter.shedCount += readCount
-	c.ranks.servedCount = max(0, c.ranks.servedCount-float64(readCount))
+	c.ranks.limitShedMisses()
 }
 
 func (c *Controller) recordReads(delay time.Duration, readCount int, isUnserved bool) {
 	now, m := time.Now(), &c.current
 	if !c.isMeasuring.Load() {
 		c.meter.startInterval(now)
-		c.ranks = rankCounts{}
+		c.ranks = rankSelector{}
 	} else if now.Sub(c.meter.startedAt) >= lookup.ExcessDecayInterval {
+		if c.isOverloaded {
+			c.ranks.endInterval(c.meter.computeMeanDelay())
+		}
 		c.meter.endInterval(now)
-		c.ranks.endInterval()
 	}
 	c.meter.readCount += readCount
 	c.meter.totalDelay += time.Duration(readCount) * delay
@@ -188,7 +188,8 @@ func (c *Controller) judgeDelay(now time.Time) {
 	case c.firstDelay == 0:
 		c.firstDelay, c.peakDelay = delay, delay
 	case 2*m.backlogCount > m.readCount && delay > MaxOverloadDelay:
-		c.level = maxLevel
+		c.level, c.isOverloaded = maxLevel, true
+		c.scheduleRefusals()
 	case delay <= c.peakDelay:
 	case !c.hasRisen || delay < c.firstDelay+min(c.firstDelay, excessInterval):
 		c.peakDelay, c.hasRisen = delay, true
@@ -197,7 +198,6 @@ func (c *Controller) judgeDelay(now time.Time) {
 		c.level, c.deferred.startedAt = firstLevel+int(min(delay/excessInterval, 1)), now
 	}
 	if c.level > 0 {
-		c.ranks.startShedding()
 		time.AfterFunc(excessInterval, c.judgeExcess)
 	}
 }
@@ -206,6 +206,7 @@ func (c *Controller) judgeDelay(now time.Time) {
 func (c *Controller) judgeExcess() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	defer func() { c.meter.isShedding.Store(c.isOverloaded) }()
 	m := c.current
 	c.current = measurement{startedAt: time.Now()}
 	// Refusals leave spare capacity unused. It then shows in the short delay of most reads.

@@ -3,8 +3,11 @@ package admission
 import (
 	"cmp"
 	"container/list"
+	"math/bits"
 	"runtime"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 const (
@@ -19,6 +22,7 @@ const (
 // DeferredReads are reads that are served or refused together.
 type DeferredReads struct {
 	ReadCount, ByteCount int
+	Rank                 lookup.ShedRank
 	// AreHedges puts them behind all other deferred reads.
 	AreHedges bool
 	// Finish serves or refuses them. It must not wait for a client or an upstream.
@@ -29,15 +33,39 @@ type DeferredReads struct {
 
 // deferredQueue is guarded by Controller.mutex.
 type deferredQueue struct {
-	// Both hold *DeferredReads, the oldest first.
-	groups, hedges       list.List
+	// groups holds the *DeferredReads of each rank, and then the hedges, the oldest first. usedLists has a bit for each
+	// that is not empty.
+	groups               [lookup.ShedRankCount + 1]list.List
+	usedLists            uint
 	readCount, byteCount int
 	// startedAt is when the level last left zero.
 	startedAt  time.Time
 	isDraining bool
 }
 
-func (q *deferredQueue) findOldest() *list.Element { return cmp.Or(q.groups.Front(), q.hedges.Front()) }
+func (r *DeferredReads) getListIndex() int {
+	if r.AreHedges {
+		return lookup.ShedRankCount
+	}
+	return int(r.Rank)
+}
+
+func (q *deferredQueue) hasRankBelow(rank lookup.ShedRank) bool { return q.usedLists&(1<<rank-1) != 0 }
+
+func measureDeferral(element *list.Element) time.Duration {
+	return time.Since(element.Value.(*DeferredReads).deferredAt)
+}
+
+// findOldest returns a hedge only if no other read is deferred.
+func (q *deferredQueue) findOldest() (oldest *list.Element) {
+	for used := q.usedLists &^ (1 << lookup.ShedRankCount); used != 0; used &= used - 1 {
+		front := q.groups[bits.TrailingZeros(used)].Front()
+		if oldest == nil || measureDeferral(front) > measureDeferral(oldest) {
+			oldest = front
+		}
+	}
+	return cmp.Or(oldest, q.groups[lookup.ShedRankCount].Front())
+}
 
 // DeferReads takes reads that have had DecisionDefer.
 func (c *Controller) DeferReads(reads *DeferredReads) {
@@ -46,11 +74,8 @@ func (c *Controller) DeferReads(reads *DeferredReads) {
 	defer c.mutex.Unlock()
 	q := &c.deferred
 	reads.deferredAt = time.Now()
-	if reads.AreHedges {
-		q.hedges.PushBack(reads)
-	} else {
-		q.groups.PushBack(reads)
-	}
+	q.groups[reads.getListIndex()].PushBack(reads)
+	q.usedLists |= 1 << reads.getListIndex()
 	q.readCount, q.byteCount = q.readCount+reads.ReadCount, q.byteCount+reads.ByteCount
 	if !q.isDraining {
 		q.isDraining = true
@@ -59,19 +84,20 @@ func (c *Controller) DeferReads(reads *DeferredReads) {
 }
 
 // drainDeferredReads takes turns with the connections. If it uses more than the spare capacity, new reads become
-// late and are served first, so old ones get only what is spare.
+// late and are served first, so old ones get only what is spare. The lowest rank goes first.
 func (c *Controller) drainDeferredReads() {
 	yieldedAt := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for q := &c.deferred; q.readCount > 0; c.mutex.Lock() {
 		element := q.findOldest()
-		age := time.Since(element.Value.(*DeferredReads).deferredAt)
-		isAdmitted := !c.isOverloaded || age < maxOverloadDeferral
+		age := measureDeferral(element)
+		isProtected := element.Value.(*DeferredReads).getListIndex() < int(c.ranks.marginalRank)
+		isAdmitted := !c.isOverloaded || isProtected || age < maxOverloadDeferral
 		// The oldest go first if the level has not decided in time, so that none starves.
 		takesNewest := isAdmitted && c.level > 0 && age < maxDeferral+delayInterval
 		if takesNewest {
-			element = cmp.Or(q.groups.Back(), q.hedges.Back())
+			element = q.groups[bits.TrailingZeros(q.usedLists)].Back()
 		}
 		reads := c.removeReads(element, isAdmitted)
 		c.mutex.Unlock()
@@ -88,26 +114,39 @@ func (c *Controller) drainDeferredReads() {
 	c.deferred.isDraining = false
 }
 
-// scheduleRefusals refuses all deferred reads at the rate of their arrival. One burst would delay the answers, here
-// and in the clients.
+// scheduleRefusals makes the lowest rank whose reads have starved the marginal one. It refuses the deferred reads from
+// that rank on, at the rate of their arrival. One burst would delay the answers, here and in the clients.
 func (c *Controller) scheduleRefusals() {
-	for c.deferred.readCount > 0 {
-		reads := c.removeReads(c.deferred.findOldest(), false)
-		time.AfterFunc(maxDeferral-time.Since(reads.deferredAt), func() { reads.Finish(false) })
+	q, marginalRank := &c.deferred, c.ranks.findRankBelow(lookup.ShedRankCount)
+	for rank := marginalRank; rank > 0; rank-- {
+		if oldest := q.groups[rank-1].Front(); oldest != nil && measureDeferral(oldest) >= excessInterval {
+			marginalRank = rank - 1
+		}
+	}
+	c.ranks.setMarginalRank(marginalRank)
+	for i := int(marginalRank); i < len(q.groups); i++ {
+		for q.groups[i].Len() > 0 {
+			reads := c.removeReads(q.groups[i].Front(), false)
+			time.AfterFunc(maxDeferral-time.Since(reads.deferredAt), func() { reads.Finish(false) })
+		}
 	}
 }
 
 func (c *Controller) removeReads(element *list.Element, isAdmitted bool) *DeferredReads {
 	q := &c.deferred
-	// Remove ignores an element of the other list.
-	q.hedges.Remove(element)
-	reads := q.groups.Remove(element).(*DeferredReads)
+	reads := element.Value.(*DeferredReads)
+	group := &q.groups[reads.getListIndex()]
+	if group.Remove(element); group.Len() == 0 {
+		q.usedLists &^= 1 << reads.getListIndex()
+	}
 	q.readCount, q.byteCount = q.readCount-reads.ReadCount, q.byteCount-reads.ByteCount
 	if !isAdmitted {
 		c.refusedCount.Add(uint64(reads.ReadCount))
+		if reads.getListIndex() <= int(c.ranks.marginalRank) {
+			c.ranks.current.marginalRefusalCount += int32(reads.ReadCount)
+		}
 	} else if !reads.AreHedges {
 		c.current.unservedCount -= reads.ReadCount
-		c.ranks.servedCount += float64(reads.ReadCount)
 	}
 	return reads
 }

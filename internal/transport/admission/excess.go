@@ -12,6 +12,8 @@ const (
 	minStandingCount = 3
 	// Each further one moves minMovedShare of the remaining reads, or half of those that it had to defer or refuse.
 	minMovedShare = 1.0 / 8
+	// Without a queue, reads return as quickly until the node serves recoveryShare of what it did with one.
+	recoveryShare = 2.0 / 3
 	// An interval ends at the next read. If that comes after maxIntervalAge, the earlier ones say nothing of the present.
 	maxIntervalAge = time.Second
 )
@@ -23,17 +25,20 @@ type excessMeter struct {
 	readCount, shedCount int
 	totalDelay           time.Duration
 	standingCount        int
+	// saturatedRate is the recent rate of served reads while the queue stood.
+	saturatedRate float64
 
-	queueDelay   atomic.Int64
-	excess       atomic.Int32
-	isCatchingUp atomic.Bool
+	queueDelay               atomic.Int64
+	excess                   atomic.Int32
+	isShedding, isCatchingUp atomic.Bool
 }
 
 // GetState returns the state for a reply. It takes no lock.
 func (c *Controller) GetState() lookup.NodeState {
 	m := &c.meter
 	return lookup.NodeState{
-		QueueDelay: time.Duration(m.queueDelay.Load()), Excess: uint8(m.excess.Load()), IsCatchingUp: m.isCatchingUp.Load(),
+		QueueDelay: time.Duration(m.queueDelay.Load()), Excess: uint8(m.excess.Load()),
+		IsShedding: m.isShedding.Load(), IsCatchingUp: m.isCatchingUp.Load(),
 	}
 }
 
@@ -46,18 +51,34 @@ func (m *excessMeter) startInterval(now time.Time) {
 	m.startedAt, m.readCount, m.shedCount, m.totalDelay = now, 0, 0, 0
 }
 
+func (m *excessMeter) computeMeanDelay() time.Duration {
+	return m.totalDelay / time.Duration(max(1, m.readCount))
+}
+
 // endInterval follows at least lookup.ExcessDecayInterval.
 func (m *excessMeter) endInterval(now time.Time) {
-	delay, excess := m.totalDelay/time.Duration(max(1, m.readCount)), m.excess.Load()
-	isOutdated := now.Sub(m.startedAt) >= maxIntervalAge
-	if isOutdated || delay <= MaxOverloadDelay && minExcessDivisor*m.shedCount <= m.readCount {
+	duration, keptSteps := now.Sub(m.startedAt), lookup.ExcessSteps-m.excess.Load()
+	delay := m.computeMeanDelay()
+	shedShare := min(1, float64(m.shedCount)/float64(max(1, m.readCount)))
+	servedRate := (1 - shedShare) * float64(m.readCount) / duration.Seconds()
+	isShedding := minExcessDivisor*shedShare > 1
+	if duration >= maxIntervalAge || delay <= MaxOverloadDelay && !isShedding {
+		keptSteps += int32(min(duration/lookup.ExcessDecayInterval, lookup.ExcessSteps))
+		if servedRate < recoveryShare*m.saturatedRate && delay <= maxSpareDelay {
+			keptSteps += int32(minMovedShare * float64(keptSteps))
+		}
 		m.standingCount, delay = 0, 0
-		excess = max(0, excess-int32(min(now.Sub(m.startedAt)/lookup.ExcessDecayInterval, lookup.ExcessSteps)))
-	} else if m.standingCount++; m.standingCount >= minStandingCount || excess > 0 {
-		movedShare := max(minMovedShare, min(1, float64(m.shedCount)/float64(max(1, m.readCount)))/2)
-		excess = min(excess+max(1, int32(movedShare*float64(lookup.ExcessSteps-excess))), lookup.ExcessSteps-1)
+	} else {
+		if m.standingCount++; keptSteps == lookup.ExcessSteps {
+			m.saturatedRate = servedRate
+		}
+		m.saturatedRate += (servedRate - m.saturatedRate) / 4
+		isGrowing := isShedding || !isDraining(time.Duration(m.queueDelay.Load()), delay)
+		if isGrowing && (m.standingCount >= minStandingCount || keptSteps < lookup.ExcessSteps) {
+			keptSteps -= max(1, int32(max(minMovedShare, shedShare/2)*float64(keptSteps)))
+		}
 	}
 	m.queueDelay.Store(int64(delay))
-	m.excess.Store(excess)
+	m.excess.Store(lookup.ExcessSteps - min(max(keptSteps, 1), lookup.ExcessSteps))
 	m.startInterval(now)
 }

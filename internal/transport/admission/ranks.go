@@ -1,43 +1,46 @@
 package admission
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 const (
-	// The protected ranks take at most protectedShare of the reads that the node serves. So if it has to shed all
-	// the others, the last of them loses its protection.
-	protectedShare = 7.0 / 8
-	// countDecay is the weight that the counts keep in each interval.
-	countDecay = 3.0 / 4
-	// maxMissDelay is the queueing delay above which an overloaded node serves only the hits of the marginal rank.
-	maxMissDelay = (TargetDelay + MaxOverloadDelay) / 2
-	// Such a refusal wastes a lookup, so there are at most maxShedMissShare of them for each served read.
-	maxShedMissShare = 1.0 / 16
+	// maxSpareDelay is the queueing delay up to which an overloaded node has capacity for more than the marginal rank.
+	maxSpareDelay = TargetDelay / 2
+	// Above maxMissDelay it serves only the hits of that rank. Such a refusal wastes a lookup, so there is at most one
+	// for every shedMissDivisor reads.
+	maxMissDelay    = (TargetDelay + MaxOverloadDelay) / 2
+	shedMissDivisor = 32
+	// The highest protected rank is demoted to the marginal one once their mean delay has exceeded maxProtectedDelay,
+	// without falling, in lateIntervalCount intervals. That takes lastLateIntervalCount for the last of them, and one
+	// interval for another that has just been promoted.
+	maxProtectedDelay                        = 2 * MaxOverloadDelay
+	lateIntervalCount, lastLateIntervalCount = 2, 6
+	// A promotion is considered every promotionIntervalCount, but not within demotionIntervalCount of a demotion.
+	// It needs spareFactor served reads of higher ranks for each marginal refusal, because clients multiply those.
+	promotionIntervalCount = 8
+	demotionIntervalCount  = 60
+	spareFactor            = 4
+	// After idleIntervalCount intervals with neither a queue nor a marginal refusal, it happens at once.
+	idleIntervalCount = 4
 )
 
-// rankPolicy divides the ranks in an overload. Those below marginalRank are protected, and served however late they
-// are. marginalRank gets the remaining capacity, and higher ranks what that leaves.
+// rankPolicy divides the ranks in an overload. Those below marginalRank are protected, and served although they are
+// late. marginalRank gets the remaining capacity, and the higher ranks what that leaves.
 type rankPolicy struct {
 	marginalRank lookup.ShedRank
-	// isMarginalRankShed says that a read of marginalRank was refused in this interval or the previous one.
-	isMarginalRankShed bool
-	shedsMisses        bool
-}
-
-// isProtected has a bound for a single connection that exceeds what one processor can serve.
-func (p rankPolicy) isProtected(delay time.Duration, rank lookup.ShedRank) bool {
-	return rank < p.marginalRank && delay <= maxDeferral
+	shedsMisses  bool
 }
 
 // decideInOverload never returns DecisionDefer.
 func (p rankPolicy) decideInOverload(delay time.Duration, rank lookup.ShedRank) Decision {
 	switch {
-	case p.isProtected(delay, rank):
+	case rank < p.marginalRank && delay <= maxDeferral:
 		return DecisionServe
-	case delay > MaxOverloadDelay || rank > p.marginalRank && (delay > TargetDelay || p.isMarginalRankShed):
+	case delay > MaxOverloadDelay || rank > p.marginalRank && delay > maxSpareDelay:
 		return DecisionRefuse
 	case delay > maxMissDelay && p.shedsMisses:
 		return DecisionServeHits
@@ -45,52 +48,95 @@ func (p rankPolicy) decideInOverload(delay time.Duration, rank lookup.ShedRank) 
 	return DecisionServe
 }
 
-// rankCounts holds the recent reads, from which the rankPolicy follows. It is guarded by Controller.mutex.
+// rankCounts sums some reads.
 type rankCounts struct {
+	// seenRanks has a bit for each lookup.ShedRank.
+	seenRanks                  uint16
+	readCount, shedMissCount   int32
+	protectedCount, spareCount int32
+	// marginalRefusalCount includes the protected ranks.
+	marginalRefusalCount int32
+	protectedDelay       time.Duration
+}
+
+func (c *rankCounts) countRead(policy rankPolicy, delay time.Duration, rank lookup.ShedRank, decision Decision) {
+	c.seenRanks |= 1 << rank
+	c.readCount++
+	if rank < policy.marginalRank {
+		c.protectedCount, c.protectedDelay = c.protectedCount+1, c.protectedDelay+delay
+	}
+	if rank <= policy.marginalRank && decision == DecisionRefuse {
+		c.marginalRefusalCount++
+	} else if rank > policy.marginalRank && decision == DecisionServe {
+		c.spareCount++
+	}
+}
+
+func (c *rankCounts) addCounts(other *rankCounts) {
+	c.seenRanks |= other.seenRanks
+	c.readCount += other.readCount
+	c.shedMissCount += other.shedMissCount
+	c.protectedCount += other.protectedCount
+	c.spareCount += other.spareCount
+	c.marginalRefusalCount += other.marginalRefusalCount
+	c.protectedDelay += other.protectedDelay
+}
+
+// rankSelector keeps the rankPolicy at the rank that the capacity reaches. It is guarded by Controller.mutex.
+type rankSelector struct {
 	rankPolicy
-	arrivedCounts              [lookup.ShedRankCount]float64
-	servedCount, shedMissCount float64
-	// hasShedMarginalRank belongs to the current interval.
-	hasShedMarginalRank bool
+	// current is of this interval, and earlier of those since the last decision.
+	current, earlier                    rankCounts
+	intervalCount, lateCount, idleCount int
+	wasPromoted                         bool
+	lastProtectedDelay                  time.Duration
 }
 
-func (r *rankCounts) recordRefusal(rank lookup.ShedRank) {
-	if rank <= r.marginalRank {
-		r.hasShedMarginalRank, r.isMarginalRankShed = true, true
+func (s *rankSelector) setMarginalRank(rank lookup.ShedRank) {
+	*s = rankSelector{rankPolicy: rankPolicy{rank, s.shedsMisses}, lastProtectedDelay: s.lastProtectedDelay}
+}
+
+// findRankBelow returns the highest rank in use that is below limit, or zero.
+func (s *rankSelector) findRankBelow(limit lookup.ShedRank) lookup.ShedRank {
+	return lookup.ShedRank(max(1, bits.Len(uint(s.current.seenRanks|s.earlier.seenRanks)&(1<<limit-1))) - 1)
+}
+
+func (s *rankSelector) limitShedMisses() {
+	s.shedsMisses = shedMissDivisor*s.current.shedMissCount < s.current.readCount
+}
+
+// endInterval takes the mean delay of all ranks.
+func (s *rankSelector) endInterval(meanDelay time.Duration) {
+	delay := s.current.protectedDelay / time.Duration(max(1, s.current.protectedCount))
+	if s.lateCount++; delay <= maxProtectedDelay || isDraining(s.lastProtectedDelay, delay) {
+		s.lateCount = 0
+	}
+	if s.idleCount++; meanDelay > maxSpareDelay || s.current.marginalRefusalCount+s.current.shedMissCount > 0 {
+		s.idleCount = 0
+	}
+	s.earlier.addCounts(&s.current)
+	s.current, s.lastProtectedDelay = rankCounts{}, delay
+	higherRanks := s.earlier.seenRanks >> s.marginalRank >> 1
+	hasSpare := s.earlier.spareCount >= spareFactor*(s.earlier.marginalRefusalCount+s.earlier.shedMissCount)
+	lowerRank, requiredCount := s.findRankBelow(s.marginalRank), lateIntervalCount
+	if s.earlier.seenRanks&(1<<lowerRank-1) == 0 {
+		requiredCount = lastLateIntervalCount
+	} else if s.wasPromoted {
+		requiredCount = 1
+	}
+	switch s.intervalCount++; {
+	case s.lateCount >= requiredCount:
+		s.setMarginalRank(lowerRank)
+		s.intervalCount -= demotionIntervalCount
+	case higherRanks != 0 && (s.idleCount >= idleIntervalCount || s.intervalCount >= promotionIntervalCount && hasSpare):
+		s.setMarginalRank(s.marginalRank + 1 + lookup.ShedRank(bits.TrailingZeros16(higherRanks)))
+		s.wasPromoted = true
+	case s.intervalCount >= promotionIntervalCount:
+		s.earlier, s.intervalCount, s.wasPromoted = rankCounts{seenRanks: s.earlier.seenRanks}, 0, false
 	}
 }
 
-func (r *rankCounts) recordShedMisses(readCount int) {
-	r.shedMissCount += float64(readCount)
-	r.shedsMisses = r.shedMissCount < maxShedMissShare*r.servedCount
-}
-
-// selectMarginalRank protects the lowest ranks that fit.
-func (r *rankCounts) selectMarginalRank() {
-	var totalCount float64
-	for _, count := range r.arrivedCounts {
-		totalCount += count
-	}
-	remainingCount := protectedShare * min(r.servedCount, totalCount)
-	for r.marginalRank = 0; r.marginalRank < lookup.ShedRankCount-1 && totalCount > 0; r.marginalRank++ {
-		if remainingCount -= r.arrivedCounts[r.marginalRank]; remainingCount < 0 {
-			return
-		}
-	}
-}
-
-// startShedding assumes twice the capacity. Until now every read was served, so the counts do not show the excess.
-func (r *rankCounts) startShedding() {
-	r.servedCount /= 2
-	r.selectMarginalRank()
-}
-
-func (r *rankCounts) endInterval() {
-	r.selectMarginalRank()
-	for i := range r.arrivedCounts {
-		r.arrivedCounts[i] *= countDecay
-	}
-	r.servedCount, r.shedMissCount = countDecay*r.servedCount, countDecay*r.shedMissCount
-	r.recordShedMisses(0)
-	r.isMarginalRankShed, r.hasShedMarginalRank = r.hasShedMarginalRank, false
+// isDraining compares the mean delays of two consecutive intervals.
+func isDraining(previous, delay time.Duration) bool {
+	return delay < previous-min(previous/8, TargetDelay)
 }

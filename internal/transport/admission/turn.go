@@ -11,11 +11,11 @@ import (
 // for two intervals. The zero value serves every read.
 type Turn struct {
 	rankPolicy
-	delay                       time.Duration
-	isMeasured, isShedding      bool
-	hasShedMarginalRank         bool
-	arrivedCounts               [lookup.ShedRankCount]uint16
-	refusedCount, shedMissCount uint16
+	// isShedding says that the policy applies, and shedsMarginalRank that it does for that rank too.
+	isMeasured, isShedding, shedsMarginalRank bool
+	refusedCount                              int32
+	delay                                     time.Duration
+	counts                                    rankCounts
 }
 
 // StartTurn ends the previous turn of a connection, which had readCount requests. delay is how long the input behind
@@ -29,7 +29,8 @@ func (c *Controller) StartTurn(turn *Turn, delay time.Duration, readCount int) {
 	defer c.mutex.Unlock()
 	c.recordReads(delay, readCount, isLate)
 	c.current.backlogCount += readCount
-	*turn = Turn{rankPolicy: c.ranks.rankPolicy, delay: delay, isMeasured: true, isShedding: c.level == maxLevel}
+	*turn = Turn{rankPolicy: c.ranks.rankPolicy, delay: delay, isMeasured: true}
+	turn.isShedding, turn.shedsMarginalRank = c.isOverloaded, c.level == maxLevel
 }
 
 // EndTurn replaces StartTurn if no input waits behind the next buffer.
@@ -39,15 +40,8 @@ func (c *Controller) EndTurn(turn *Turn) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for rank, count := range turn.arrivedCounts {
-		c.ranks.arrivedCounts[rank] += float64(count)
-		c.ranks.servedCount += float64(count)
-	}
+	c.ranks.current.addCounts(&turn.counts)
 	c.recordRefusals(int(turn.refusedCount))
-	c.ranks.recordShedMisses(int(turn.shedMissCount))
-	if turn.hasShedMarginalRank {
-		c.ranks.recordRefusal(turn.marginalRank)
-	}
 	*turn = Turn{}
 }
 
@@ -56,24 +50,26 @@ func (t *Turn) IsMeasured() bool { return t.isMeasured }
 
 // AdmitRead reports whether to look up the keys of a read.
 func (t *Turn) AdmitRead(rank lookup.ShedRank) bool {
-	t.arrivedCounts[rank]++
-	return !t.shedRead(rank, DecisionRefuse)
+	decision := t.decideRead(rank)
+	if t.counts.countRead(t.rankPolicy, t.delay, rank, decision); decision == DecisionRefuse {
+		t.refusedCount++
+	}
+	return decision != DecisionRefuse
 }
 
 // ShedMiss reports whether to refuse an admitted read that has to wait.
 func (t *Turn) ShedMiss(rank lookup.ShedRank) bool {
-	isShed := t.shedRead(rank, DecisionServeHits)
-	if isShed {
-		t.shedMissCount++
-	}
-	return isShed
-}
-
-func (t *Turn) shedRead(rank lookup.ShedRank, decision Decision) bool {
-	if !t.isShedding || t.decideInOverload(t.delay, rank) != decision {
+	if t.decideRead(rank) != DecisionServeHits {
 		return false
 	}
 	t.refusedCount++
-	t.hasShedMarginalRank = t.hasShedMarginalRank || rank <= t.marginalRank
+	t.counts.shedMissCount++
 	return true
+}
+
+func (t *Turn) decideRead(rank lookup.ShedRank) Decision {
+	if !t.isShedding || rank == t.marginalRank && !t.shedsMarginalRank {
+		return DecisionServe
+	}
+	return t.decideInOverload(t.delay, rank)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -13,13 +14,13 @@ import (
 const deferredCallBytes = 256
 
 // decideCall looks at the keys of call only if some reads are late.
-func (c *connection) decideCall(call *wire.Call, delay time.Duration) admission.Decision {
+func (c *connection) decideCall(call *wire.Call, delay time.Duration) (admission.Decision, lookup.ShedRank) {
 	if c.Admission.IsPunctual(delay) {
-		return admission.DecisionServe
+		return admission.DecisionServe, 0
 	}
 	finder := lookup.RankFinder{FindTableRank: c.FindShedRank}
 	finder.AddRequest(call.Payload)
-	return c.Admission.AdmitRead(delay, finder.Rank, call.Method == wire.MethodHedge)
+	return c.Admission.AdmitRead(delay, finder.Rank, call.Method == wire.MethodHedge), finder.Rank
 }
 
 // shedMiss refuses items, which are one call with admission.DecisionServeHits.
@@ -28,22 +29,40 @@ func (c *connection) shedMiss(items []lookup.Item) {
 	c.Admission.RecordShedMiss()
 }
 
+// lateGroup holds calls of one method and rank that have yet to be passed to Admission.
+type lateGroup struct {
+	calls    []wire.Call
+	rank     lookup.ShedRank
+	keyCount int
+}
+
 // deferCall gathers late calls into groups of about groupKeyLimit.
-func (r *responder) deferCall(call wire.Call, keyCount int) {
-	if len(r.lateCalls) > 0 && (r.lateKeyCount >= r.groupKeyLimit || call.Method != r.lateCalls[0].Method) {
-		r.deferLateCalls()
+func (r *responder) deferCall(call wire.Call, rank lookup.ShedRank) {
+	i := slices.IndexFunc(r.lateGroups, func(g lateGroup) bool {
+		return g.rank == rank && g.calls[0].Method == call.Method
+	})
+	if i < 0 {
+		i, r.lateGroups = len(r.lateGroups), append(r.lateGroups, lateGroup{rank: rank})
 	}
+	decoder, group := codec.NewDecoder(call.Payload), &r.lateGroups[i]
+	_, keyCount := lookup.ReadRequestHeader(&decoder)
 	call.Payload, call.IsDeferred = slices.Clone(call.Payload), true
-	r.lateCalls, r.lateKeyCount = append(r.lateCalls, call), r.lateKeyCount+keyCount
+	group.calls, group.keyCount = append(group.calls, call), group.keyCount+keyCount
+	if group.keyCount >= r.groupKeyLimit {
+		r.deferGroup(group.calls, rank)
+		r.lateGroups = slices.Delete(r.lateGroups, i, i+1)
+	}
 }
 
 func (r *responder) deferLateCalls() {
-	calls := r.lateCalls
-	if len(calls) == 0 {
-		return
+	for _, group := range r.lateGroups {
+		r.deferGroup(group.calls, group.rank)
 	}
-	r.lateCalls, r.lateKeyCount = nil, 0
-	reads := &admission.DeferredReads{ReadCount: len(calls), AreHedges: calls[0].Method == wire.MethodHedge}
+	r.lateGroups = nil
+}
+
+func (r *responder) deferGroup(calls []wire.Call, rank lookup.ShedRank) {
+	reads := &admission.DeferredReads{ReadCount: len(calls), Rank: rank, AreHedges: calls[0].Method == wire.MethodHedge}
 	for i := range calls {
 		reads.ByteCount += deferredCallBytes + len(calls[i].Payload)
 	}

@@ -95,10 +95,8 @@ type responder struct {
 	holdStartedAt time.Time
 	isHolding     bool
 	// isCorked says that the replies are written only at the end.
-	isCorked bool
-	// lateCalls have lateKeyCount keys, and have yet to be passed to Admission.
-	lateCalls    []wire.Call
-	lateKeyCount int
+	isCorked   bool
+	lateGroups []lateGroup
 }
 
 // callGroup holds unanswered calls that have the same options.
@@ -141,16 +139,16 @@ func (r *responder) admitCall(call wire.Call) {
 	if r.group == nil {
 		r.groupStartedAt = time.Now()
 	}
-	r.addCall(call, r.decideCall(&call, r.groupStartedAt.Sub(call.ArrivedAt)))
+	if decision, rank := r.decideCall(&call, r.groupStartedAt.Sub(call.ArrivedAt)); decision == admission.DecisionDefer {
+		r.deferCall(call, rank)
+	} else {
+		r.addCall(call, decision)
+	}
 }
 
 func (r *responder) addCall(call wire.Call, decision admission.Decision) {
 	decoder := codec.NewDecoder(call.Payload)
 	header, keyCount := lookup.ReadRequestHeader(&decoder)
-	if decision == admission.DecisionDefer {
-		r.deferCall(call, keyCount)
-		return
-	}
 	if decision == admission.DecisionRefuse {
 		r.refuseCall(call, keyCount, lookup.CodeOverloaded, admission.RefusalReason)
 		return

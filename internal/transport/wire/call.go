@@ -40,7 +40,7 @@ type Call struct {
 	Payload []byte
 	// ArrivedAt estimates when a MethodRead call reached this host.
 	ArrivedAt time.Time
-	// IsDeferred makes the reply set Caller.IsDeferring.
+	// IsDeferred says that the call is served out of order, so that the caller's Latency omits it.
 	IsDeferred bool
 
 	conn *Conn

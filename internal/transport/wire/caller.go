@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -29,10 +28,9 @@ type Caller struct {
 	*Conn
 
 	// Every time.Duration that stands for a time counts from origin.
-	origin         time.Time
-	queue          requestQueue
-	latency        sharedLatency
-	deferringUntil atomic.Int64
+	origin  time.Time
+	queue   requestQueue
+	latency sharedLatency
 	// replies is the memory of dispatchGroup.
 	replies []receivedReply
 	// The fields below are guarded by Conn.mutex, so that starting a call takes one lock.
@@ -117,10 +115,6 @@ func (c *Caller) startCallLocked(method Kind, encode Encoder, call openCall) (Ca
 func (c *Caller) AbandonCall(id CallID) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.abandonCallLocked(id)
-}
-
-func (c *Caller) abandonCallLocked(id CallID) bool {
 	switch call := c.calls.find(id); {
 	case call == nil:
 		return false
@@ -133,9 +127,6 @@ func (c *Caller) abandonCallLocked(id CallID) bool {
 	}
 	return true
 }
-
-// IsDeferring reports whether the peer has answered a deferred read in the last second. Latency omits those.
-func (c *Caller) IsDeferring() bool { return int64(time.Since(c.origin)) < c.deferringUntil.Load() }
 
 // MeasureSilence returns the time since the last reply, to an abandoned call too, or since the handshake.
 func (c *Caller) MeasureSilence() time.Duration {
@@ -192,9 +183,7 @@ func (c *Caller) takeCallbacks(replies []receivedReply) (awaitsReplies bool) {
 	for i := range replies {
 		if call := c.calls.find(replies[i].id); call != nil {
 			finishedCount++
-			if replies[i].kind == kindDeferredReply {
-				c.deferringUntil.Store(int64(now + time.Second))
-			} else if call.sentAt != 0 {
+			if call.sentAt != 0 && replies[i].kind != kindDeferredReply {
 				latency.addSample(max(1, now-call.sentAt))
 			}
 			replies[i].callback = c.calls.remove(replies[i].id)

@@ -5,8 +5,7 @@ import (
 	"time"
 )
 
-// ReadRequest is a MethodRead call. It may be reused once its Callback has had the outcome, or
-// AbandonRead has returned true.
+// ReadRequest is a MethodRead call. It may be reused once its Callback has had the outcome.
 type ReadRequest struct {
 	Payload  []byte
 	Callback Callback
@@ -16,7 +15,6 @@ type ReadRequest struct {
 	PostponeAlarm func() time.Duration
 
 	next *ReadRequest
-	id   CallID
 }
 
 // requestQueue holds the reads that have yet to be sent. It takes no lock, because a critical section in
@@ -32,7 +30,6 @@ type requestQueue struct {
 // QueueRead starts a read without blocking. If it cannot be sent, its Callback gets an error that wraps
 // ErrNotSent, possibly before QueueRead returns and under the connection's lock.
 func (c *Caller) QueueRead(request *ReadRequest) {
-	request.id = noCallID
 	for isPushed := false; !isPushed; isPushed = c.queue.newestRead.CompareAndSwap(request.next, request) {
 		request.next = c.queue.newestRead.Load()
 	}
@@ -56,19 +53,8 @@ func (c *Caller) startQueuedReadsLocked() {
 		if request.AlarmDelay > 0 {
 			call.alarmAt = now + request.AlarmDelay
 		}
-		var err error
-		if request.id, err = c.startCallLocked(MethodRead, EncodeBytes(request.Payload), call); err != nil {
+		if _, err := c.startCallLocked(MethodRead, EncodeBytes(request.Payload), call); err != nil {
 			request.Callback(nil, err)
 		}
 	}
-}
-
-// AbandonRead discards a read's Callback. It returns false if that has had the outcome or is about to.
-func (c *Caller) AbandonRead(request *ReadRequest) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if request.id == noCallID {
-		c.startQueuedReadsLocked()
-	}
-	return c.abandonCallLocked(request.id)
 }

@@ -1,0 +1,101 @@
+package freshpath_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/betterfield/freshpath/internal/config"
+)
+
+func TestSlowRegionMovesItsExcessToTheNearestOtherAndBack(t *testing.T) {
+	for clientCount, slowdown := range map[int]int64{1: 4, 100: 3} {
+		t.Run(fmt.Sprint(clientCount, " clients"), func(t *testing.T) {
+			t.Parallel()
+			runWithRegions(t, modelShape{3, 2, clientCount}, config.Default(), func(t *testing.T, f *modelFleet) {
+				assert.Zero(t, f.offerLoad(0.5, time.Second).remoteShare)
+				assert.Zero(t, f.remoteDialCount.Load())
+				for _, c := range f.caches {
+					c.slowdown.Store(slowdown)
+				}
+				assert.EqualValues(t, 1, f.offerLoad(0.5, 2*time.Second).answeredShare)
+				slow := f.offerLoad(0.5, 4*time.Second)
+				assert.EqualValues(t, 1, slow.answeredShare)
+				assert.LessOrEqual(t, slow.p99, regionDistance+20*time.Millisecond)
+				for _, c := range f.caches {
+					c.slowdown.Store(1)
+				}
+				f.offerLoad(0.1, 7*time.Second)
+				assert.Zero(t, f.offerLoad(0.5, time.Second).remoteShare)
+			})
+		})
+	}
+}
+
+func TestOverloadOfEveryRegionKeepsGoodputAndTheTightestBudget(t *testing.T) {
+	for _, clientCount := range []int{1, 50} {
+		t.Run(fmt.Sprint(clientCount, " clients"), func(t *testing.T) {
+			t.Parallel()
+			runWithRegions(t, modelShape{2, 2, clientCount}, config.Default(), func(t *testing.T, f *modelFleet) {
+				f.tables = []string{"order", "price", "stock", "rec"}
+				assert.GreaterOrEqual(t, f.offerLoadEverywhere(2, 2*time.Second).answeredShares[0], 0.999)
+				actual := f.offerLoadEverywhere(2, 3*time.Second)
+				assert.GreaterOrEqual(t, actual.goodput, 0.95)
+				assert.GreaterOrEqual(t, actual.answeredShares[0], 0.999)
+				assert.Greater(t, actual.answeredShares[1], 4*actual.answeredShares[2])
+				assert.LessOrEqual(t, actual.p99, 50*time.Millisecond)
+				f.offerLoadEverywhere(0.5, 2*time.Second)
+				assert.EqualValues(t, 1, f.offerLoadEverywhere(0.5, time.Second).answeredShare)
+			})
+		})
+	}
+}
+
+func TestWeightOverridesTheOrderOfShedding(t *testing.T) {
+	t.Parallel()
+	weighted, err := config.Parse("weighted.yaml", []byte(`
+paths:
+  order_status:    {tables: [order], budget: 2s}
+  recommendations: {tables: [rec], budget: 10m, weight: 2}
+`))
+	assert.NoError(t, err)
+	runWithRegions(t, modelShape{1, 1, 1}, weighted, func(t *testing.T, f *modelFleet) {
+		f.tables = []string{"order", "rec"}
+		actual := f.offerLoad(1.5, 4*time.Second)
+		assert.EqualValues(t, 1, actual.answeredShares[1])
+		assert.Less(t, actual.answeredShares[0], 0.5)
+	})
+}
+
+func TestSmallClientsRefuseMostOfAnOverloadThemselves(t *testing.T) {
+	t.Parallel()
+	runWithFleet(t, 1, 100, func(t *testing.T, f *modelFleet) {
+		f.offerLoad(2, 2*time.Second)
+		earlierCount := f.caches[0].env.Admission.GetRefusedCount()
+		assert.GreaterOrEqual(t, f.offerLoad(2, 2*time.Second).goodput, 0.95)
+		excessCount := uint64(2 * time.Second / ownReadCost)
+		assert.Less(t, f.caches[0].env.Admission.GetRefusedCount()-earlierCount, excessCount/3)
+	})
+}
+
+func TestClientsThatStartTogetherConnectOnlyToTheirRegion(t *testing.T) {
+	t.Parallel()
+	const cacheCount, clientCount = 4, 100
+	runWithRegions(t, modelShape{2, cacheCount, clientCount}, config.Default(), func(t *testing.T, f *modelFleet) {
+		assert.EqualValues(t, 2*cacheCount*clientCount, f.dialCount.Load())
+		// A short stall makes every open read overdue.
+		go func() {
+			for _, c := range f.caches {
+				c.core <- struct{}{}
+			}
+			time.Sleep(100 * time.Millisecond)
+			for _, c := range f.caches {
+				<-c.core
+			}
+		}()
+		assert.EqualValues(t, 1, f.offerLoad(0.2, time.Second).answeredShare)
+		assert.EqualValues(t, 2*cacheCount*clientCount, f.dialCount.Load())
+	})
+}
