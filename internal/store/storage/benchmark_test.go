@@ -167,6 +167,33 @@ func BenchmarkRead(b *testing.B) {
 	b.Run("ReadRows/cached", func(b *testing.B) { measureRows(b, func() { readRequests(b.N, readBatch) }) })
 }
 
+// BenchmarkFill reads keys that the row cache lacks: those of some requests, or a warm-up's share of a range.
+func BenchmarkFill(b *testing.B) {
+	s := openBenchmarkStore(b, 100)
+	s.applyRows(*benchmarkRowCount / 2)
+	s.current.Load().rowCache = newTestRowCache(b, 1<<20)
+	for _, shape := range []struct{ keyCount, keysPerShop, rowsPerRange int }{
+		{1, 1, rowsPerShop}, {4, 4, rowsPerShop}, {10, 10, rowsPerShop}, {32, 3, rowsPerShop}, {256, 8, rowsPerShop},
+		{512, 512, 2_000_000}, {512, 512, 20_000}, {512, 512, 5120}, {512, 512, 1280},
+	} {
+		b.Run(fmt.Sprintf("keys=%d/of=%d", shape.keyCount, shape.rowsPerRange), func(b *testing.B) {
+			keys, rangeStart := make([][]byte, shape.keyCount), 0
+			measureRows(b, func() {
+				for keyCount := 0; keyCount < b.N; {
+					for i := range keys {
+						if i%shape.keysPerShop == 0 {
+							rangeStart = rand.IntN(*benchmarkRowCount/shape.rowsPerRange) * shape.rowsPerRange
+						}
+						keys[i] = appendBenchmarkKey(keys[i][:0], rangeStart+rand.IntN(shape.rowsPerRange))
+					}
+					_, err := s.ReadRows(keys, func(int, []byte, freshness.CommitIndex) { keyCount++ })
+					require.NoError(b, err)
+				}
+			})
+		})
+	}
+}
+
 func BenchmarkBulkTransfer(b *testing.B) {
 	s := openBenchmarkStore(b, 100)
 	b.Run("snapshot", func(b *testing.B) {

@@ -8,19 +8,28 @@ import (
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
-// maxPooledValueBytes keeps one large value from pinning its size in memory.
-const maxPooledValueBytes = 1 << 20
+const (
+	// maxPooledValueBytes keeps one large value from pinning its size in memory.
+	maxPooledValueBytes = 1 << 20
+	// These bound what a read holds before its caller has seen, and can refuse, the size of the values.
+	maxReadAheadKeys  = 1024
+	maxReadAheadBytes = 512 << 10
+)
 
 // rowBuffer is the scratch memory of one read.
 type rowBuffer struct {
-	value  []byte
-	hashes [entrytable.PrefetchCount]uint64
+	// lateValue holds a row that readAhead had no space for.
+	value, lateValue []byte
+	hashes           [entrytable.PrefetchCount]uint64
+	lookups          []rowLookup
+	misses           []*rowLookup
 }
 
 var rowBufferPool = sync.Pool{New: func() any { return &rowBuffer{} }}
 
 func (b *rowBuffer) release() {
-	if cap(b.value) <= maxPooledValueBytes {
+	clear(b.lookups)
+	if b.lookups = b.lookups[:0]; cap(b.value)+cap(b.lateValue) <= maxPooledValueBytes {
 		rowBufferPool.Put(b)
 	}
 }
@@ -92,22 +101,56 @@ func (s *Store) ReadRows(keys [][]byte, visit func(keyIndex int, value []byte, v
 	defer buffer.release()
 	state, position := g.acquireState()
 	defer state.release()
-	for i, key := range keys {
-		hash := buffer.prefetchKey(g.rowCache, keys, i)
-		if key == nil {
-			continue
+	for start := 0; start < len(keys); start += len(buffer.lookups) {
+		if err := buffer.readAhead(g.rowCache, state, position, keys[start:]); err != nil {
+			return 0, s.failure.record(err)
 		}
-		var version freshness.CommitIndex
-		var isCached bool
-		if buffer.value, version, isCached = g.rowCache.appendValueAt(buffer.value[:0], hash, key, position); !isCached {
-			if buffer.value, version, err = state.appendValue(buffer.value[:0], key, position); err != nil {
-				return 0, s.failure.record(err)
+		for i := range buffer.lookups {
+			next := &buffer.lookups[i]
+			if keys[start+i] == nil {
+				continue
 			}
-			g.rowCache.fill(hash, key, buffer.value, version, position)
-		}
-		if version != 0 && !isReserved(key) {
-			visit(i, buffer.value, version)
+			if !next.isResolved {
+				if buffer.lateValue, next.version, err = appendStoredValue(state.tables, buffer.lateValue[:0], next.key); err != nil {
+					return 0, s.failure.record(err)
+				}
+				next.value = buffer.lateValue
+			}
+			if !next.isCached {
+				g.rowCache.fill(next.hash, next.key, next.value, next.version, position)
+			}
+			if next.version != 0 && !isReserved(next.key) {
+				visit(start+i, next.value, next.version)
+			}
 		}
 	}
 	return position, s.failure.getCause()
+}
+
+// readAhead sets b.lookups to the first of keys, and resolves them as far as maxReadAheadBytes goes. The rows that
+// are not in memory can then be read in key order, although they are visited in the caller's.
+func (b *rowBuffer) readAhead(cache *rowCache, state *readState, position freshness.CommitIndex, keys [][]byte) error {
+	clear(b.lookups)
+	keys = keys[:min(len(keys), maxReadAheadKeys)]
+	b.value, b.lookups, b.misses = b.value[:0], slices.Grow(b.lookups[:0], len(keys)), b.misses[:0]
+	for i := 0; i < len(keys) && len(b.value) < maxReadAheadBytes; i++ {
+		b.lookups = append(b.lookups, rowLookup{key: keys[i], hash: b.prefetchKey(cache, keys, i)})
+		next, start := &b.lookups[i], len(b.value)
+		if next.key == nil {
+			continue
+		}
+		b.value, next.version, next.isCached = cache.appendValueAt(b.value, next.hash, next.key, position)
+		if next.isCached {
+			next.value, next.isResolved = b.value[start:], true
+		} else if next.value, next.version, next.isResolved = state.findRecentValue(next.key, position); !next.isResolved {
+			b.misses = append(b.misses, next)
+		}
+	}
+	if len(b.misses) == 0 {
+		return nil
+	}
+	read := tableRead{tables: state.tables, values: b.value, maxBytes: maxReadAheadBytes}
+	err := read.resolveLookups(b.misses)
+	b.value = read.values
+	return err
 }
