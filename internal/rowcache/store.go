@@ -60,9 +60,13 @@ func (s *Store) addPartitionBytes(delta int) {
 	}
 }
 
-// NewStore returns a Store whose entries and partitions take at most maxBytes.
+// NewStore returns a Store whose entries and partitions take at most maxBytes. It reserves the address space to grow by
+// growthFactor, or to minGrowthBytes, if the system allows that.
 func NewStore(maxBytes int64) (*Store, error) {
-	table, err := entrytable.New(maxBytes)
+	table, err := entrytable.NewResizable(maxBytes, max(growthFactor*min(maxBytes, entrytable.MaxBytes), minGrowthBytes))
+	if err != nil {
+		table, err = entrytable.New(maxBytes)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -102,6 +102,8 @@ func (f *Fleet) restartBatch(ctx context.Context, batch []topology.Node) error {
 	if pendingNodes := waitForStatuses(ctx, batch, f.Timeout, 0, func(member topology.Node, status node.Status) string {
 		if status.StartID == startIDs[member.Name] {
 			return "it has not stopped"
+		} else if status.IsWarming() {
+			return "it is still loading its hot keys"
 		}
 		return checks[member.Name](member, status)
 	}); len(pendingNodes) > 0 {

@@ -176,7 +176,7 @@ func (n *node) completeJoin(ctx context.Context) {
 			retryDue = time.After(activationInterval)
 			status := n.getStatus()
 			status.IsReady = n.getRoleStatus().IsReady // A restore does not delay a join.
-			if views.AdjustAge(ctx, placement, self, status).IsCurrent() {
+			if !status.IsWarming() && views.AdjustAge(ctx, placement, self, status).IsCurrent() {
 				n.submitJoined(ctx, placement, change)
 			}
 		}

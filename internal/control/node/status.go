@@ -106,6 +106,9 @@ func (s *Status) UnmarshalJSON(content []byte) error {
 // IsLeader reports whether the node is a source member that believes that it leads.
 func (s Status) IsLeader() bool { return s.Details["is_leader"] == true }
 
+// IsWarming reports whether the node is a cache that serves, but is still loading its hot keys.
+func (s Status) IsWarming() bool { return s.Details["serving_state"] == "warming" }
+
 // DescribeWait returns why a node is not ready.
 func (s Status) DescribeWait() string {
 	waitingFor, _ := s.Details["waiting_for"].(string)

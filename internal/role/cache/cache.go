@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/replication/escalation"
+	"github.com/betterfield/freshpath/internal/replication/hotkeys"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -41,6 +42,11 @@ type Cache struct {
 	layout  atomic.Pointer[layout]
 	// awaitsSettings follows that of env, and is cleared only after layout has the cluster's settings.
 	awaitsSettings atomic.Bool
+	// warmedScope is that of the last warm-up. scopeChanges wakes keepWarm.
+	warmedScope  atomic.Pointer[warmupScope]
+	scopeChanges chan struct{}
+	// earlierKeys is what the cache held before its base dataset was replaced, until the next checkpoint is due.
+	earlierKeys atomic.Pointer[hotkeys.List]
 	// readStates holds *readState values.
 	readStates   sync.Pool
 	pendingReads prefetch.Pool[pendingRead]
@@ -74,6 +80,9 @@ func newCache(env *environment.Environment, source sourceClient) (*Cache, error)
 		return nil, err
 	}
 	c.layout.Store(first)
+	c.scopeChanges = make(chan struct{}, 1)
+	c.warmedScope.Store(&warmupScope{})
+	hotkeys.RegisterCache(env, c.listHotKeys)
 	serving.RegisterReadService(env, stream.NewPublisher(stream.PublisherOptions{
 		Name: env.Self.Name, Clock: env.Clock, Validity: &env.Validity, FindFeed: c.findStatusFeed,
 	}), c)
@@ -83,6 +92,7 @@ func newCache(env *environment.Environment, source sourceClient) (*Cache, error)
 // Run implements environment.Role.
 func (c *Cache) Run(ctx context.Context) error {
 	defer c.stopGoroutines()
+	c.startGoroutine(c.keepWarm)
 	sourceEnded := make(chan error, 1)
 	c.startGoroutine(func() { sourceEnded <- c.source.Run(c.ctx) })
 	for {

@@ -24,6 +24,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/hotkeys"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/rowcache/partition"
@@ -395,6 +396,7 @@ func startCluster(t *testing.T, settings string, cacheSlots ...keyspace.SlotRang
 		case topology.RoleSource:
 			c.sourceLog = c.startUpstream(env, "order", "price", "stock", "strict")
 		case topology.RoleReplica:
+			hotkeys.RegisterReplica(env)
 			c.replicas = append(c.replicas, c.startUpstream(env, "order", "price", "stock", "strict"))
 		case topology.RoleView:
 			c.builders = append(c.builders, c.startUpstream(env, "copy", "label"))

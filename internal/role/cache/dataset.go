@@ -99,7 +99,10 @@ func (d *dataset) CountTruncations(count int) {
 }
 
 // CountReset implements rowcache.Owner.
-func (d *dataset) CountReset() { d.cache.metrics.resets.WithLabelValues(d.getLabel()).Inc() }
+func (d *dataset) CountReset() {
+	d.cache.metrics.resets.WithLabelValues(d.getLabel()).Inc()
+	d.cache.reportScopeChange()
+}
 
 // storeEntry is rowcache.Dataset.StoreEntry.
 func (d *dataset) storeEntry(hash uint64, key []byte, entry entrytable.Entry) {

@@ -22,7 +22,9 @@ type layout struct {
 	// settings is a version that config and the node's credentials include.
 	settings freshness.SettingsVersion
 	self     topology.Node
-	store    *store
+	// ownedSlots are the part of self.Slots for which clients ask this cache first.
+	ownedSlots keyspace.SlotRange
+	store      *store
 	// datasets starts with that of the base tables.
 	datasets []*dataset
 	// tables is indexed as config.Tables.
@@ -104,7 +106,11 @@ func (c *Cache) updateLayout(
 		if next, err = c.buildLayout(previous, configuration, placement, settings); err != nil {
 			return err
 		}
+		if base := previous.getBaseDataset(); base != next.getBaseDataset() {
+			c.earlierKeys.Store(previous.listHotKeys(keyspace.AllSlots))
+		}
 		c.layout.Store(next)
+		c.reportScopeChange()
 		for _, d := range previous.datasets {
 			if !slices.Contains(next.datasets, d) {
 				d.cancel()
@@ -124,7 +130,7 @@ func (c *Cache) updateLayout(
 	return nil
 }
 
-// buildLayout keeps each dataset of previous whose slots, definition and memory are unchanged.
+// buildLayout keeps each dataset of previous whose slots and definition are unchanged.
 func (c *Cache) buildLayout(
 	previous *layout, configuration *config.Config, placement *topology.Map, settings freshness.SettingsVersion,
 ) (*layout, error) {
@@ -132,9 +138,10 @@ func (c *Cache) buildLayout(
 		config: configuration, placement: placement, settings: settings, self: c.env.FindSelf(placement),
 		store: previous.store,
 	}
-	if next.store == nil || configuration.Cache.MaxMemory != previous.config.Cache.MaxMemory {
+	if maxBytes := configuration.Cache.MaxMemory; next.store == nil ||
+		maxBytes != previous.config.Cache.MaxMemory && !previous.getBaseDataset().resizeStore(maxBytes) {
 		var err error
-		if next.store, err = newStore(c.env, configuration.Cache.MaxMemory); err != nil {
+		if next.store, err = newStore(c.env, maxBytes); err != nil {
 			return nil, err
 		}
 	}
@@ -157,7 +164,7 @@ func (c *Cache) buildLayout(
 		}
 		next.tables = append(next.tables, route)
 	}
-	next.cacheRoutes = c.buildCacheRoutes(next)
+	next.cacheRoutes, next.ownedSlots = c.buildCacheRoutes(next), findOwnedSlots(placement, next.self)
 	next.currentAge = streaming.ComputeEjectionThreshold(configuration)
 	return next, nil
 }

@@ -36,9 +36,26 @@ type store struct {
 	hostBytes      int64
 }
 
-// newStore also fits the budgets of env into the spare memory.
-func newStore(env *environment.Environment, maxBytes int64) (*store, error) {
-	hostBytes := cmp.Or(env.HostBytes, hostmemory.GetLimit())
+func newStore(env *environment.Environment, maxBytes int64) (_ *store, err error) {
+	s := &store{hostBytes: cmp.Or(env.HostBytes, hostmemory.GetLimit())}
+	entryBytes := s.divideMemory(env, maxBytes)
+	s.maxWindowBytes = int(max(entryBytes, minWindowBytes))
+	s.Store, err = rowcache.NewStore(entryBytes)
+	return s, err
+}
+
+// resizeStore is rowcache.Dataset.Resize for a new cache.max_memory.
+func (d *dataset) resizeStore(maxBytes int64) bool {
+	entryBytes := d.store.divideMemory(d.cache.env, maxBytes)
+	d.store.Lock()
+	d.store.maxWindowBytes = int(max(entryBytes, minWindowBytes))
+	d.store.Unlock()
+	return d.rows.Resize(entryBytes)
+}
+
+// divideMemory returns the size of the entries, and fits the budgets of env into the spare memory.
+func (s *store) divideMemory(env *environment.Environment, maxBytes int64) int64 {
+	hostBytes := s.hostBytes
 	entryBytes := min(maxBytes, max(hostBytes-minSpareBytes, hostBytes/2))
 	if entryBytes < maxBytes {
 		env.Logger.Warn("cache.max_memory leaves too little of the host, so less is used", "max_memory", maxBytes, "host_bytes", hostBytes, "used_bytes", entryBytes)
@@ -46,8 +63,7 @@ func newStore(env *environment.Environment, maxBytes int64) (*store, error) {
 	spareBytes := hostBytes - entryBytes
 	env.ReplyMemory.LimitReplies(int(min(memory.MaxReplyBytes, max(minReplyBytes, spareBytes/replyDivisor))))
 	env.InputMemory.SetMaxBytes(int(min(memory.MaxInputBytes, max(minInputBytes, spareBytes/inputDivisor))))
-	rows, err := rowcache.NewStore(entryBytes)
-	return &store{Store: rows, maxWindowBytes: int(max(entryBytes, minWindowBytes)), hostBytes: hostBytes}, err
+	return entryBytes
 }
 
 // ComputeWindowLimit makes the windows of all views share one limit. Each may use what the others leave, and at

@@ -8,24 +8,26 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
-// servingState is what a cache reports about its own ability to answer. A source outage does not change it.
-type servingState string
-
+// These are what a cache reports about its own ability to answer. A source outage does not change that.
 const (
 	// stateStarting lasts until the base stream has an age.
-	stateStarting servingState = "starting"
+	stateStarting = "starting"
 	// stateCatchingUp says that the base stream lags while that of a peer does not.
-	stateCatchingUp servingState = "catching_up"
-	stateServing    servingState = "serving"
+	stateCatchingUp = "catching_up"
+	// stateWarming says that it is loading its hot keys.
+	stateWarming = "warming"
+	stateServing = "serving"
 )
 
-func (l *layout) getServingState() servingState {
+func (l *layout) getServingState() string {
 	base := l.getBaseDataset()
 	switch {
 	case base.rows.Tracker.Load().GetNominalMoment() == freshness.UnknownMoment:
 		return stateStarting
 	case base.computeLagMargin(base.cache.env.Clock.Now()) < 0 && len(base.survey.result.Load().peers) > 0:
 		return stateCatchingUp
+	case base.cache.isWarming():
+		return stateWarming
 	}
 	return stateServing
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/hotkeys"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/store/storage"
@@ -56,6 +57,7 @@ func New(env *environment.Environment) (*Replica, error) {
 	r.registerMetrics()
 	reader := &serving.Reader{Clock: env.Clock, Config: env.Config, FindDataset: r.findDataset, FloorTimeout: floorTimeout, StoreReads: serving.NewStoreReadLimit()}
 	serving.RegisterReadService(env, streaming.NewPublisher(env, r.FindFeed), reader)
+	hotkeys.RegisterReplica(env)
 	return r, nil
 }
 

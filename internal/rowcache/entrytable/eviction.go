@@ -170,7 +170,7 @@ func (t *Table) evictPage() {
 			t.evictRecord(hashes[i], offsets[i], queue == &t.small)
 		}
 	}
-	t.waitUntilUnpinned(victim.start / t.pageBytes)
+	t.waitUntilUnpinned(victim.start, victim.end)
 	t.freePages = append(t.freePages, victim.start)
 }
 

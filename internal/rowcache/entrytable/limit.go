@@ -8,12 +8,12 @@ const minLimitPageCount = 8
 // GetMinLimit returns the lowest argument of SetLimit that takes effect.
 func (t *Table) GetMinLimit() int { return minLimitPageCount * t.pageBytes }
 
-// SetLimit changes the byte limit, at most to that of New, and evicts what exceeds it.
+// SetLimit changes the byte limit, at most to the capacity, and evicts what exceeds it.
 func (t *Table) SetLimit(maxBytes int) {
 	if t.isClosed {
 		return
 	}
-	maxBytes = min(max(maxBytes, t.GetMinLimit()), len(t.records)-headerBytes-maxReadBytes)
+	maxBytes = max(min(maxBytes, t.capacityBytes), t.GetMinLimit())
 	if maxBytes < t.maxBytes && !t.hasShrunk && t.pageBytes < offheap.HugePageBytes {
 		t.hasShrunk = true
 		t.memory.DisableHugePages()

@@ -2,9 +2,9 @@ package entrytable
 
 import (
 	"math"
-	"math/bits"
 	"math/rand/v2"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/rowcache/offheap"
@@ -43,14 +43,15 @@ type Table struct {
 	multiplier uint64
 	index      atomic.Pointer[index]
 	sequences  *[stripeCount]atomic.Uint32
-	// pinCounts has an element for each page of records.
+	// pinCounts has an element for each MinPinnedBytes of records, and counts the values that start there.
 	pinCounts []atomic.Int32
 	// meanRecordBytes is positive, and changes only when a page is allocated.
 	meanRecordBytes atomic.Int64
 
 	// The fields below change with every write, so they do not share a cache line with those above.
-	_        [2 * cacheLineBytes]byte
-	maxBytes int
+	_ [2 * cacheLineBytes]byte
+	// capacityBytes sets pageBytes, and bounds maxBytes.
+	capacityBytes, maxBytes int
 	// hasShrunk says that SetLimit has lowered maxBytes.
 	hasShrunk bool
 	pageAllocator
@@ -63,19 +64,26 @@ type Statistics struct {
 }
 
 // New returns an empty Table that only reserves address space. maxBytes is clamped to MinBytes and MaxBytes.
-func New(maxBytes int64) (*Table, error) {
-	t := &Table{maxBytes: int(min(max(maxBytes, MinBytes), MaxBytes)), multiplier: rand.Uint64() | 1, sequences: new([stripeCount]atomic.Uint32)}
-	t.pageBytes = min(max(1<<bits.Len(uint(t.maxBytes/minPageCount))/2, minPageBytes), maxPageBytes)
+func New(maxBytes int64) (*Table, error) { return NewResizable(maxBytes, maxBytes) }
+
+// NewResizable is New with the address space for a SetCapacity of up to maxCapacityBytes.
+func NewResizable(maxBytes, maxCapacityBytes int64) (*Table, error) {
+	t := &Table{multiplier: rand.Uint64() | 1, sequences: new([stripeCount]atomic.Uint32)}
+	t.capacityBytes = int(min(max(maxBytes, MinBytes), MaxBytes))
+	t.maxBytes, t.pageBytes = t.capacityBytes, computePageBytes(t.capacityBytes)
 	firstIndex, err := newIndex(minSlotCount)
 	if err != nil {
 		return nil, err
 	}
 	t.index.Store(firstIndex)
-	if t.memory, err = offheap.NewMapping(t.maxBytes+headerBytes+maxReadBytes, smallPageBytes); err != nil {
+	recordBytes := max(t.capacityBytes, int(min(maxCapacityBytes, MaxBytes))) + headerBytes + maxReadBytes
+	pinOffset, pinCount := (recordBytes+cacheLineBytes)&^(cacheLineBytes-1), recordBytes/MinPinnedBytes+1
+	mappedBytes := pinOffset + pinCount*int(unsafe.Sizeof(atomic.Int32{}))
+	if t.memory, err = offheap.NewMapping(mappedBytes, mappedBytes); err != nil {
 		return nil, err
 	}
-	t.records = t.memory.Bytes
-	t.pinCounts = make([]atomic.Int32, len(t.records)/t.pageBytes+1)
+	t.memory.EnableHugePages(smallPageBytes, t.capacityBytes)
+	t.records, t.pinCounts = t.memory.Bytes[:recordBytes], offheap.GetArray[atomic.Int32](t.memory, pinOffset, pinCount)
 	t.main.flags = flagMainQueue
 	t.meanRecordBytes.Store(int64(t.pageBytes))
 	return t, nil
@@ -86,9 +94,7 @@ func (t *Table) Close() {
 	for i := range t.sequences {
 		t.beginWrite(uint64(i))
 	}
-	for pageIndex := range t.pinCounts {
-		t.waitUntilUnpinned(pageIndex)
-	}
+	t.waitUntilUnpinned(0, t.unusedOffset)
 	t.isClosed = true
 	current := t.index.Load()
 	current.memory.ReleaseRange(0, len(current.memory.Bytes))

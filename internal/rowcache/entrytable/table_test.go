@@ -16,7 +16,7 @@ import (
 )
 
 func newTable(t testing.TB, maxBytes int64) *Table {
-	table, err := New(maxBytes)
+	table, err := NewResizable(maxBytes, 64<<20)
 	require.NoError(t, err)
 	t.Cleanup(table.Close)
 	return table
@@ -42,6 +42,10 @@ func TestTableMatchesModel(t *testing.T) {
 			if step > 20_000 && step%2000 == 1000 {
 				limit = max(maxBytes>>random.IntN(6), int64(table.GetMinLimit()))
 				table.SetLimit(int(limit))
+			} else if step > 20_000 && step%6000 == 0 {
+				maxBytes = MinBytes << random.IntN(6)
+				limit = maxBytes
+				table.SetCapacity(int(maxBytes), int(limit))
 			}
 			number := random.IntN(1 + random.IntN(20_000))
 			if actual, isFound := getEntry(table, number); isFound {
@@ -101,7 +105,7 @@ func TestConcurrentReadersSeeWholeEntries(t *testing.T) {
 		putEntry(table, number, Entry{Value: buildValue(number, version), ValidFrom: version})
 		versions[number].Store(uint64(version))
 		if version%5000 == 0 {
-			table.SetLimit(rand.IntN(2 * MinBytes))
+			table.SetCapacity(MinBytes<<rand.IntN(6), rand.IntN(2*MinBytes))
 		}
 	}
 	isDone.Store(true)

@@ -25,9 +25,7 @@ func NewMapping(byteCount, hugeOffset int) (*Mapping, error) {
 	padding := int(-uintptr(unsafe.Pointer(&region[0])) % HugePageBytes)
 	m := &Mapping{Bytes: region[padding : padding+byteCount]}
 	adviseHugePages(region, false)
-	if hugeOffset+HugePageBytes <= byteCount {
-		adviseHugePages(m.Bytes[hugeOffset:], true)
-	}
+	m.EnableHugePages(hugeOffset, byteCount)
 	runtime.AddCleanup(m, func(region []byte) { _ = unix.Munmap(region) }, region)
 	return m, nil
 }
@@ -38,6 +36,14 @@ func (m *Mapping) ReleaseRange(start, end int) {
 	if start, end = (start+mask)&^mask, end&^mask; start < end {
 		// A failure only leaves the memory resident.
 		_ = unix.Madvise(m.Bytes[start:end], unix.MADV_DONTNEED)
+	}
+	runtime.KeepAlive(m)
+}
+
+// EnableHugePages backs a range with huge pages, where the kernel offers them.
+func (m *Mapping) EnableHugePages(start, end int) {
+	if start+HugePageBytes <= end {
+		adviseHugePages(m.Bytes[start:end], true)
 	}
 	runtime.KeepAlive(m)
 }

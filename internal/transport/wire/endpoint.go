@@ -79,6 +79,8 @@ const (
 	ServiceSettings Service = "settings"
 	// ServiceLiveness carries the reports of which caches are alive.
 	ServiceLiveness Service = "liveness"
+	// ServiceHotKeys carries the names of what a cache holds, to a cache that starts and to the replica that keeps them.
+	ServiceHotKeys Service = "hot-keys"
 	// ServiceConnector connects two PostgreSQL connectors.
 	ServiceConnector Service = "postgres-connector"
 	// ServiceClient connects the Go client to a cache.

@@ -22,6 +22,7 @@ var serviceVersions = map[Service]version.Range[ServiceVersion]{
 	ServiceConsensus:  {Min: 1, Max: 1},
 	ServiceEscalation: {Min: 1, Max: 1},
 	ServiceHeartbeat:  {Min: 1, Max: 1},
+	ServiceHotKeys:    {Min: 1, Max: 1},
 	ServiceLiveness:   {Min: 1, Max: 1},
 	ServiceRead:       {Min: 1, Max: PartitionReadVersion},
 	ServiceSettings:   {Min: 1, Max: 1},
