@@ -51,12 +51,12 @@ func (d *Dataset) ClosePartitions() {
 // CopyPartition answers request from a complete partition.
 func (d *Dataset) CopyPartition(request partition.Request) (*partition.Transfer, error) {
 	d.store.Lock()
-	rows := d.findRows([]byte(request.Prefix))
-	if rows == nil {
+	rows, position, statuses := d.findRows([]byte(request.Prefix)), d.window.through, d.getStatuses()
+	status := statuses.tables[string(keyspace.GetTable([]byte(request.Prefix)))]
+	if rows == nil || status.Reason != "" {
 		d.store.Unlock()
-		return nil, fmt.Errorf("partition=%.80q is not complete here", request.Prefix)
+		return nil, fmt.Errorf("partition=%.80q is not complete and current here", request.Prefix)
 	}
-	position, statuses := d.window.through, d.getStatuses()
 	snapshot, transfer := rows.CopySnapshot(), &partition.Transfer{
 		Index: position, Lineage: d.Tracker.GetLineage().EncodeRange(position, position),
 		BlockedViews: statuses.streamed.views.ComputeUnion(statuses.reported.views),
@@ -64,7 +64,11 @@ func (d *Dataset) CopyPartition(request partition.Request) (*partition.Transfer,
 	d.store.Unlock()
 	sortedRows, absentFrom := snapshot.SortRows()
 	for row := range sortedRows {
-		transfer.AddRow(row)
+		if resolved := *row; resolved.Resolve(status.row) {
+			transfer.AddRow(&resolved)
+		} else {
+			absentFrom = max(absentFrom, resolved.Version)
+		}
 	}
 	if transfer.AbsentFrom = absentFrom; transfer.Size.GetBytes() > request.MaxBytes {
 		return &partition.Transfer{ExcessBytes: transfer.Size.GetBytes()}, nil

@@ -1,14 +1,18 @@
 package rowcache
 
 import (
-	"cmp"
 	"maps"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 )
+
+// maxOutdatedHoldBack exceeds the time between the heartbeats at which two healthy connectors notice DDL.
+const maxOutdatedHoldBack = 150 * time.Millisecond
 
 // TableStatuses holds the last change of each status row (keyspace.AppendTableStatusKey) that a stream has carried
 // since its generation began. It is immutable. A table without one needs no check: upstreams refuse the keys of an
@@ -28,10 +32,21 @@ type blockedViews struct {
 
 // TableStatus says whether a table is available.
 type TableStatus struct {
-	// Reason is empty if the table is available from Index on.
+	// Reason is empty if the table is current. Its answers are valid from Index on.
 	Reason string
 	Index  freshness.CommitIndex
+	// LastValid is set if the table is outdated. Watermark is then one of the last before its end, or zero.
+	LastValid tablestatus.Interval
+	Watermark freshness.Watermark
+	// IntactSince is the index of the first status row that had LastValid, if that is intact.
+	IntactSince freshness.CommitIndex
+	// NeedsRow says that the table is outdated, or that its entries need TableStatuses.FindRow.
+	NeedsRow bool
+	row      *tablestatus.Status
 }
+
+// IsRefused reports whether no entry of the table may be used.
+func (s *TableStatus) IsRefused() bool { return s.Reason != "" && !s.LastValid.IsSet() }
 
 // applyTableStatus must precede the later changes of the segment, because hits take no lock.
 func (d *Dataset) applyTableStatus(table []byte, committed *change.Change) {
@@ -39,20 +54,47 @@ func (d *Dataset) applyTableStatus(table []byte, committed *change.Change) {
 		// A restore writes no row before every cache has the settings that hide it.
 		return
 	}
-	cause, views := keyspace.ParseTableStatus(string(committed.Value))
-	status := TableStatus{Index: committed.Index}
-	if cause != "" {
-		status.Reason = lookup.DescribeTableRefusal(string(table), cause)
-		d.dropPartitions(string(table) + ":")
+	row, previous := tablestatus.Decode(committed.Value), d.getStatuses()
+	status := TableStatus{Index: committed.Index, LastValid: row.LastValid}
+	if row.Cause != "" {
+		status.Reason = lookup.DescribeTableRefusal(string(table), row.Cause)
 	}
-	previous := d.getStatuses()
-	next := TableStatuses{tables: map[string]TableStatus{}, streamed: blockedViews{views, committed.Index}}
+	if row.IsRefused() {
+		d.dropPartitions(string(table) + ":")
+	} else if row.LastValid.IsSet() || row.AltersRows() {
+		status.NeedsRow, status.row = true, &row
+	}
+	if row.LastValid.IsSet() {
+		kept := previous.tables[string(table)]
+		// The Tracker keeps fewer watermarks as they age.
+		status.Index, status.Watermark = row.LastValid.From, kept.Watermark
+		if kept.Watermark.Moment == freshness.UnknownMoment || kept.Watermark.Index > row.LastValid.Through {
+			status.Watermark = d.findHeldBackWatermark(row.LastValid.Through)
+		}
+		if status.IntactSince = committed.Index; kept.LastValid == row.LastValid {
+			status.IntactSince = kept.IntactSince
+		}
+	}
+	next := TableStatuses{tables: map[string]TableStatus{}, streamed: blockedViews{row.BlockedViews, committed.Index}}
 	maps.Copy(next.tables, previous.tables)
 	next.tables[string(table)] = status
 	if previous.reported.index > committed.Index {
 		next.reported = previous.reported
 	}
 	d.statuses.Store(&next)
+}
+
+// findHeldBackWatermark keeps the floors of sessions below the end of the interval that another connector has stated.
+func (d *Dataset) findHeldBackWatermark(index freshness.CommitIndex) freshness.Watermark {
+	last := d.Tracker.FindWatermark(index)
+	for found := last; ; {
+		earlier := d.Tracker.FindWatermark(max(1, found.Index) - 1)
+		if earlier.Moment == freshness.UnknownMoment || earlier.Index == found.Index ||
+			time.Duration(last.Moment-earlier.Moment) > maxOutdatedHoldBack {
+			return found
+		}
+		found = earlier
+	}
 }
 
 func (d *Dataset) getStatuses() TableStatuses {
@@ -90,12 +132,27 @@ func (d *Dataset) LoadStatuses() *TableStatuses { return d.statuses.Load() }
 
 // CombineTables returns the status of a row that depends on the base tables with names.
 func (s *TableStatuses) CombineTables(names []string) (combined TableStatus) {
+	if len(names) == 1 {
+		return s.tables[names[0]]
+	}
 	for _, name := range names {
 		status := s.tables[name]
-		combined = TableStatus{Reason: cmp.Or(combined.Reason, status.Reason), Index: max(combined.Index, status.Index)}
+		if status.IsRefused() {
+			return status
+		}
+		combined.NeedsRow, combined.IntactSince = combined.NeedsRow ||
+			status.NeedsRow, max(combined.IntactSince, status.IntactSince)
+		combined.Index, combined.LastValid = max(combined.Index, status.Index),
+			combined.LastValid.Intersect(status.LastValid)
+		if status.LastValid.IsSet() && status.LastValid.Through == combined.LastValid.Through {
+			combined.Reason, combined.Watermark = status.Reason, status.Watermark
+		}
 	}
 	return combined
 }
+
+// FindRow returns the status row that resolves the entries of a base table, or nil if they need none.
+func (s *TableStatuses) FindRow(table []byte) *tablestatus.Status { return s.tables[string(table)].row }
 
 // BlocksView reports whether the view with fingerprint must not be computed.
 func (s *TableStatuses) BlocksView(fingerprint string) bool {

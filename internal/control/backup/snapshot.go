@@ -80,7 +80,8 @@ func (s *snapshotServer) openSnapshot(dataset serving.Dataset, requestedTables [
 	if err != nil {
 		return nil, nil, err
 	}
-	snapshot, err := dataset.OpenSnapshot(change.Filter{Slots: keyspace.AllSlots, Tables: tables})
+	filter := change.Filter{Slots: keyspace.AllSlots, Tables: tables, ResolvesRows: cfg.Postgres != nil}
+	snapshot, err := dataset.OpenSnapshot(filter)
 	if err != nil {
 		return nil, nil, err
 	}

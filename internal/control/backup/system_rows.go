@@ -49,7 +49,7 @@ func (r *systemRows) checkTables(tables []string) error {
 		status, version, err := r.readRow(string(keyspace.AppendTableStatusKey(nil, table)))
 		if err != nil {
 			return err
-		} else if reason := serving.DescribeTableRefusal(table, version != 0, string(status)); reason != "" {
+		} else if reason := serving.DescribeTableRefusal(table, version != 0, status); reason != "" {
 			return errors.New(reason)
 		}
 	}

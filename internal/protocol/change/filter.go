@@ -21,6 +21,8 @@ type Filter struct {
 	Partition Partition
 	// IncludesPrivate selects private keys too, whatever their slot. It never crosses a subscription.
 	IncludesPrivate bool
+	// ResolvesRows gives a snapshot of Tables the results of tablestatus.Status.ResolveRow instead of the stored rows.
+	ResolvesRows bool `json:",omitempty"`
 }
 
 // Partition excludes the keys of Tables that have a hash tag and lie outside Slots. A view builder

@@ -13,6 +13,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/rowcache/partition"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -112,6 +113,10 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 	if r.Config != nil {
 		group.addStatusKeys(r.Config.Load())
 	}
+	status, err := group.readTableStatus(dataset)
+	if err != nil {
+		return nil, err
+	}
 	lineage, transfer := dataset.GetTracker().GetLineage(), &partition.Transfer{}
 	addRow := func(key, value []byte, version freshness.CommitIndex) bool {
 		if !bytes.HasPrefix(key, prefix) {
@@ -119,7 +124,9 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 			return group.recordStatus(position, value, version)
 		}
 		row := partition.Row{Suffix: key[len(prefix):], Value: value, Version: version}
-		if transfer.Size.GetBytes() <= request.MaxBytes {
+		if !row.Resolve(&status.Status) {
+			return true
+		} else if transfer.Size.GetBytes() <= request.MaxBytes {
 			transfer.AddRow(&row)
 		} else {
 			transfer.Size.AddRow(&row)
@@ -132,6 +139,8 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 		return nil, err
 	case transfer.Size.GetBytes() > request.MaxBytes:
 		return &partition.Transfer{ExcessBytes: transfer.Size.GetBytes()}, nil
+	case group.config != nil && (status.Cause != "" || group.statuses[0].version != status.version):
+		return nil, fmt.Errorf("the table of partition=%.80q was not current throughout the read", prefix)
 	case dataset.GetTracker().GetLineage().GetLast() != lineage.GetLast():
 		return nil, errors.New("the node's lineage has changed during the read")
 	}
@@ -144,4 +153,14 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 	transfer.Index, transfer.AbsentFrom, transfer.BlockedViews = index, absence.ValidFrom, absence.BlockedViews
 	transfer.Lineage = lineage.EncodeRange(index, index)
 	return transfer, nil
+}
+
+// readTableStatus returns the status of the only table of g, or the zero value unless the source is PostgreSQL.
+func (g *keyGroup) readTableStatus(dataset Dataset) (status tableStatus, err error) {
+	if g.config != nil {
+		_, err = dataset.ReadRows(g.keys[1:2], func(_ int, value []byte, version freshness.CommitIndex) {
+			status = tableStatus{Status: tablestatus.Decode(value), version: version}
+		})
+	}
+	return status, err
 }

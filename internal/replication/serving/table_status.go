@@ -8,6 +8,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 )
 
 // tableStatus is the status row of one base table, read at the same index as the keys that depend on it.
@@ -15,10 +16,8 @@ type tableStatus struct {
 	table string
 	// isRead is false if a CachedDataset has skipped the row.
 	isRead, isFound bool
-	// cause is empty unless the row forbids reads.
-	cause        string
-	blockedViews *keyspace.ViewSet
-	version      freshness.CommitIndex
+	tablestatus.Status
+	version freshness.CommitIndex
 }
 
 var restoreStatusKey = keyspace.AppendTableStatusKey(nil, keyspace.AllTables)
@@ -57,7 +56,7 @@ func (g *keyGroup) recordStatus(position int, value []byte, version freshness.Co
 	}
 	status := &g.statuses[position-len(g.itemIndexes)]
 	status.isRead, status.isFound, status.version = true, version != 0, version
-	status.cause, status.blockedViews = keyspace.ParseTableStatus(string(value))
+	status.Status = tablestatus.Decode(value)
 	return true
 }
 
@@ -65,10 +64,13 @@ func (g *keyGroup) hasReadStatuses() bool {
 	return !slices.ContainsFunc(g.statuses, func(status tableStatus) bool { return !status.isRead })
 }
 
-// applyStatuses refuses item unless each table on which it depends has a status row without a cause. An item is
+// applyStatuses refuses item unless each table on which it depends has a status row that allows the read. An item is
 // valid only since the last change of those rows.
 func (g *keyGroup) applyStatuses(item *lookup.Item) {
-	for _, status := range g.statuses {
+	var outdated *tableStatus
+	var valid tablestatus.Interval
+	for i := range g.statuses {
+		status := &g.statuses[i]
 		// Without config, the only status is that of a restore.
 		if g.config == nil {
 			if status.isFound {
@@ -76,23 +78,66 @@ func (g *keyGroup) applyStatuses(item *lookup.Item) {
 			}
 			return
 		}
-		if !slices.Contains(g.listBaseTables(item.Key), status.table) {
+		baseTables := g.listBaseTables(item.Key)
+		if !slices.Contains(baseTables, status.table) {
 			continue
 		}
-		if reason := DescribeTableRefusal(status.table, status.isFound, status.cause); reason != "" {
-			item.RefuseWithCode(lookup.CodeTableUnavailable, reason)
+		if !status.isFound || status.IsRefused() {
+			item.RefuseWithCode(lookup.CodeTableUnavailable, status.describeRefusal())
 			return
 		}
-		item.ValidFrom = max(item.ValidFrom, min(status.version, item.AsOf))
-		item.BlockedViews = status.blockedViews
+		if item.BlockedViews = status.BlockedViews; item.Found && string(keyspace.GetTable(item.Key)) == status.table {
+			status.resolveItem(item)
+		}
+		if status.LastValid.IsSet() {
+			outdated, valid = status, valid.Intersect(status.LastValid)
+			valid.IsIntact = status.LastValid.IsIntact && len(baseTables) == 1
+		} else {
+			valid.From = max(valid.From, min(status.version, item.AsOf))
+		}
+	}
+	if outdated == nil {
+		item.ValidFrom = max(item.ValidFrom, valid.From)
+	} else {
+		g.limitItem(item, valid, outdated)
 	}
 }
 
-// DescribeTableRefusal returns why the status row of table, which holds value, forbids reads, or "" if it allows them.
-func DescribeTableRefusal(table string, isFound bool, value string) string {
-	cause, _ := keyspace.ParseTableStatus(value)
-	if isFound && cause == "" {
+func (s *tableStatus) resolveItem(item *lookup.Item) {
+	row := s.ResolveRow(tablestatus.Row{Value: item.Value, IsFound: true, Version: item.Version})
+	if row.Version != item.Version {
+		item.Found, item.Value, item.Version, item.ValidFrom = row.IsFound, row.Value, row.Version, row.Version
+	}
+	if !row.IsFound {
+		item.Value, item.Version = nil, 0
+	}
+}
+
+// limitItem answers item as of the last index at which its tables were valid, with the age of that index.
+func (g *keyGroup) limitItem(item *lookup.Item, valid tablestatus.Interval, outdated *tableStatus) {
+	if valid.IsIntact {
+		item.ValidFrom, item.Version = min(item.ValidFrom, valid.Through), min(item.Version, valid.Through)
+	}
+	switch item.ValidFrom = max(item.ValidFrom, valid.From); {
+	case item.ValidFrom > valid.Through:
+		item.RefuseWithCode(lookup.CodeTableUnavailable, outdated.describeRefusal())
+	case item.Floor > valid.Through:
+		item.RefuseWithCode(lookup.CodeFloorNotReached, outdated.describeRefusal())
+	default:
+		item.AsOf, item.ValidThrough = valid.Through, valid.Through
+		item.Moment = min(item.Moment, g.dataset.GetTracker().FindWatermark(valid.Through).Moment)
+	}
+}
+
+func (s *tableStatus) describeRefusal() string {
+	return lookup.DescribeTableRefusal(s.table, cmp.Or(s.Cause, "it is not loaded yet"))
+}
+
+// DescribeTableRefusal returns why table, whose status row holds value, is not current, or "" if it is.
+func DescribeTableRefusal(table string, isFound bool, value []byte) string {
+	status := tableStatus{table: table, Status: tablestatus.Decode(value)}
+	if isFound && status.Cause == "" {
 		return ""
 	}
-	return lookup.DescribeTableRefusal(table, cmp.Or(cause, "it is not loaded yet"))
+	return status.describeRefusal()
 }

@@ -165,8 +165,9 @@ func (r *readState) finishMiss(state *tableState, item *lookup.Item, isResident 
 		isAhead: item.Floor > state.progress.Position, isFarAhead: state.progress.IsFarBehind(item.Floor),
 		needsFill: !isResident, mayEscalate: state.mayEscalate(item.Moment != freshness.UnknownMoment),
 	}
-	var cause failure
-	if state.planAction(r.layout, observed, &cause) != actionFinish || !isResident && !r.layout.holdsKey(item.Key) {
+	cause := state.describeOutdatedTable(item.Floor)
+	if state.isOutdated() && item.State != lookup.StateAnswered ||
+		state.planAction(r.layout, observed, &cause) != actionFinish || !isResident && !r.layout.holdsKey(item.Key) {
 		item.Answer = lookup.Answer{}
 		return false
 	}

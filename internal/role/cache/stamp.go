@@ -93,9 +93,16 @@ func (s *tableState) mayUseStamp(entry *entrytable.Entry) bool {
 // serve. Under a floor above both indexes, the item's AsOf exceeds its ValidThrough, and it must not be returned.
 func (s *tableState) answerItem(item *lookup.Item, entry *entrytable.Entry, knownIndex freshness.CommitIndex) {
 	// The first test saves a call for each hit.
-	if s.route.dataset.rows.LoadStatuses() != nil && s.refuseIfUnavailable(item) {
-		return
+	switch {
+	case s.route.dataset.rows.LoadStatuses() != nil && s.refuseIfUnavailable(item):
+	case s.status.NeedsRow:
+		s.answerThroughStatus(item, entry, knownIndex)
+	default:
+		s.stampEntry(item, entry, knownIndex)
 	}
+}
+
+func (s *tableState) stampEntry(item *lookup.Item, entry *entrytable.Entry, knownIndex freshness.CommitIndex) {
 	validFrom := max(entry.ValidFrom, s.status.Index)
 	asOf, moment, _ := s.progress.ComputeStamp(s.base, validFrom, item.Floor)
 	if entry.Moment > moment && !s.isOnTarget(moment) && s.mayUseStamp(entry) {

@@ -38,6 +38,8 @@ type tableRead struct {
 	openFillCount int
 	hasEscalated  bool
 	hasDelegated  bool
+	// hasWaitedForTable says that the read has waited for an outdated table.
+	hasWaitedForTable bool
 	// hasLargeValue says that a shared fill has no room for one of the keys.
 	hasLargeValue bool
 	cause         failure
@@ -137,6 +139,7 @@ func (t *tableRead) observeKeys() readConditions {
 		t.cause = failure{lookup.CodeInvalidFloor, "the floor is invalid: the source had not reached it when the read arrived"}
 	}
 	observed.isTerminated = observed.isTerminated || t.cause.code.IsFinal() && t.cause.code != lookup.CodeNoToken
+	t.observeOutdatedTable(&observed)
 	return observed
 }
 
@@ -191,8 +194,8 @@ func (t *tableRead) rewindAnswers() {
 	}
 	for i := range versions {
 		if item := t.tasks[i].item; versions[i].ValidFrom != 0 {
-			t.answerItem(item, &versions[i], 0)
-			item.ValidThrough = item.Floor
+			t.answerItem(item, &versions[i], item.Floor)
+			item.ValidThrough = min(item.ValidThrough, item.Floor)
 		}
 	}
 }
@@ -264,7 +267,7 @@ func (t *tableRead) release() {
 	if cap(t.arena.Storage)+cap(t.rows.inputs.Arena.Storage) > maxPooledBytes {
 		t.arena, t.rows = lookup.Arena{}, rowComputation{}
 	}
-	t.hasDelegated = false
+	t.hasDelegated, t.hasWaitedForTable = false, false
 	t.tableState, t.tasks, t.hasEscalated, t.hasLargeValue, t.cause = tableState{}, t.tasks[:0], false, false, failure{}
 }
 

@@ -23,17 +23,25 @@ func (s *tableState) refuseIfUnavailable(item *lookup.Item) bool {
 	return statuses != nil && s.applyStatuses(statuses, item)
 }
 
-func (s *tableState) applyStatuses(statuses *rowcache.TableStatuses, item *lookup.Item) bool {
-	if statuses != s.statuses {
-		combined := statuses.CombineTables(s.route.BaseTables)
-		s.statusCode = lookup.CodeTableUnavailable
-		if view := s.route.View; combined.Reason == "" && view != nil && statuses.BlocksView(view.Fingerprint) {
-			s.statusCode, combined.Reason = lookup.CodeRowFailed, s.route.describeBlockedView()
-		}
-		combined.Index = max(combined.Index, s.status.Index)
-		s.statuses, s.status = statuses, combined
+// combineStatuses updates s.status.
+func (s *tableState) combineStatuses(statuses *rowcache.TableStatuses) {
+	if statuses == s.statuses {
+		return
 	}
-	if s.status.Reason == "" {
+	combined := statuses.CombineTables(s.route.BaseTables)
+	s.statusCode = lookup.CodeTableUnavailable
+	if view := s.route.View; !combined.IsRefused() && view != nil && statuses.BlocksView(view.Fingerprint) {
+		s.statusCode, combined = lookup.CodeRowFailed, rowcache.TableStatus{Reason: s.route.describeBlockedView()}
+	}
+	// The status row of an outdated table vouches for its interval, also from before this stream.
+	if !combined.LastValid.IsSet() || len(s.route.BaseTables) > 1 {
+		combined.Index = max(combined.Index, s.status.Index)
+	}
+	s.statuses, s.status = statuses, combined
+}
+
+func (s *tableState) applyStatuses(statuses *rowcache.TableStatuses, item *lookup.Item) bool {
+	if s.combineStatuses(statuses); !s.status.IsRefused() {
 		return false
 	}
 	item.RefuseWithCode(s.statusCode, s.status.Reason)

@@ -61,19 +61,24 @@ func (w *worker) start(ctx context.Context, fail func(error)) {
 	w.goroutines.Go(func() {
 		w.persister.recoverState(ctx)
 		w.goroutines.Go(func() { w.persister.run(ctx, w.builder.env.Self.Name) })
-		follower := streaming.NewFollower(w.builder.env, w.builder.pool, stream.FollowerOptions{
-			Request: stream.Request{
-				Dataset: stream.BaseDataset, Filter: w.dataset.options.BuildInputFilter(),
-				Reset: stream.ResetToSnapshot,
-			},
-			ListCandidates: w.listCandidates, GetBudget: w.getBudget,
-			Sink: w.dataset, Tracker: w.dataset.tracker,
+		err := w.dataset.followInputs(ctx, func(sink stream.Sink, tracker *freshness.Tracker) error {
+			return w.followStream(ctx, sink, tracker)
 		})
-		w.follower.Store(follower)
-		if err := follower.Run(ctx); err != nil && ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil {
 			fail(fmt.Errorf("view=%s: %w", w.dataset.view.Name, err))
 		}
 	})
+}
+
+func (w *worker) followStream(ctx context.Context, sink stream.Sink, tracker *freshness.Tracker) error {
+	filter := w.dataset.options.BuildInputFilter()
+	filter.ResolvesRows = w.dataset.view.CanBaseRowsFail
+	follower := streaming.NewFollower(w.builder.env, w.builder.pool, stream.FollowerOptions{
+		Request:        stream.Request{Dataset: stream.BaseDataset, Filter: filter, Reset: stream.ResetToSnapshot},
+		ListCandidates: w.listCandidates, GetBudget: w.getBudget, Sink: sink, Tracker: tracker,
+	})
+	w.follower.Store(follower)
+	return follower.Run(ctx)
 }
 
 func (w *worker) stop() {

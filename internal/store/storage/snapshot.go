@@ -8,6 +8,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 )
 
 // maxScannedRowCount bounds the time of one snapshot read, so that a selective filter does not look
@@ -29,6 +30,9 @@ type snapshot struct {
 // fails with ErrClosed once a reset has replaced the content, or the Store is closed, and with
 // scratch.ErrQuotaExceeded once the disk has no space for the obsolete tables that it keeps.
 func (s *Store) OpenSnapshot(filter change.Filter) (change.Snapshot, error) {
+	if filter.ResolvesRows {
+		return tablestatus.OpenResolvedSnapshot(s, filter)
+	}
 	g, err := s.acquireGeneration()
 	if err != nil {
 		return nil, err

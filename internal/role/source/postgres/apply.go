@@ -3,10 +3,8 @@ package postgres
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -14,17 +12,15 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
-const (
-	// maxTombstoneCleanupCount bounds the stall at the end of a load. Remaining tombstones only take space.
-	maxTombstoneCleanupCount = 100_000
-	// maxLoggedFailureCount is the number of failed rows of one table above which none is logged.
-	maxLoggedFailureCount = 10
-)
+// maxLoggedFailureCount is the number of failed rows of one table above which none is logged.
+const maxLoggedFailureCount = 10
 
 // commitTransaction adds the net effect of t to the pending changes.
 func (d *decoder) commitTransaction(ctx context.Context, t *transaction, id commitID, end pglogrepl.LSN) error {
@@ -35,14 +31,14 @@ func (d *decoder) commitTransaction(ctx context.Context, t *transaction, id comm
 	if id == d.resumedAt || t.messageCount == 0 && !t.hasOwnMessage {
 		return nil
 	}
-	// A commit that can change a record is published alone, so that one set of records describes all pending ones.
+	// A commit that can change a tableState is published alone, so that one set of them describes all pending ones.
 	hasSystemRows := slices.ContainsFunc(t.logs, func(log *changeLog) bool { return log.table == d.systemTable })
-	if hasSystemRows || t.patch != nil || slices.ContainsFunc(t.logs, (*changeLog).needsStore) {
+	if hasSystemRows || t.patch != nil || slices.ContainsFunc(t.logs, d.needsOwnSegment) {
 		if err := d.publishPending(ctx); err != nil {
 			return err
 		}
 	}
-	index := d.beginCommit(id, end, t.messageCount > 0)
+	index, tablesVersion := d.beginCommit(id, end, t.messageCount > 0), d.tablesVersion
 	err := d.applyLogs(index, t.logs)
 	if err == nil && t.patch != nil && hasSystemRows && len(t.logs) == 1 {
 		err = d.applyPatch(index, t.patch)
@@ -52,12 +48,19 @@ func (d *decoder) commitTransaction(ctx context.Context, t *transaction, id comm
 		return err
 	case t.moment != freshness.UnknownMoment:
 		return d.publishWatermark(ctx, t.heartbeatLSN, t.moment)
-	case hasSystemRows || d.isFull():
+	case hasSystemRows || d.tablesVersion != tablesVersion || d.isFull():
 		return d.publishPending(ctx)
 	case t.messageCount > 0 || t.patch != nil:
 		d.requestHeartbeat()
 	}
 	return nil
+}
+
+// needsOwnSegment reports whether log can read the Store, or begin a backlog.
+func (d *decoder) needsOwnSegment(log *changeLog) bool {
+	current := d.tableStates[log.table.name]
+	return log.needsStore() || current != nil &&
+		(int64(log.byteCount) > min(batchBytes, current.MaxTransactionSize) || log.changesRemovedLeaf(current))
 }
 
 func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) error {
@@ -70,21 +73,10 @@ func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) erro
 		} else if log.table != d.systemTable {
 			continue
 		}
-		if err := log.loadSpool(); err != nil {
-			return err
-		}
-		if log.table.isLoading() && log.findLastNumber(truncateKey) != 0 {
-			log.problem = "table " + log.table.Shape.From + " was truncated during a load"
-		}
-		byteCount, err := log.resolveEntries(d.Store, index, min(remainingBytes, int(log.table.MaxTransactionSize)))
-		if errors.Is(err, errTransactionTooLarge) {
-			log.problem, err = fmt.Sprintf("%v=%d bytes", err, log.table.MaxTransactionSize), nil
-		} else if err == nil {
-			remainingBytes, d.pending = remainingBytes-byteCount, memory.GrowByDoubling(d.pending, byteCount)
-			err = d.writeEntries(index, log)
-		}
+		byteCount, err := d.applyLog(index, log, min(remainingBytes, int(log.table.MaxTransactionSize)))
 		// The next log can need as much memory.
 		log.entries, log.content, log.lastNumbers, log.partialRows = nil, nil, nil, nil
+		remainingBytes -= byteCount
 		if err != nil {
 			return err
 		} else if log.table == d.systemTable && log.problem != "" {
@@ -98,6 +90,41 @@ func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) erro
 	return nil
 }
 
+// applyLog adds the changes of log to the pending ones, and returns their size. If that would exceed maxBytes, it
+// leaves them to a load.
+func (d *decoder) applyLog(index freshness.CommitIndex, log *changeLog, maxBytes int) (byteCount int, err error) {
+	table := log.table
+	if log.changesRemovedLeaf(table) {
+		// Only a connector that received the transaction while it ran has those changes.
+		const cause = "a transaction outlasted the removal of its partition"
+		return 0, d.beginBacklog(index, table, backlog{Cause: cause}, nil)
+	}
+	if err := log.loadSpool(); err != nil {
+		return 0, err
+	}
+	if table.isLoading() && log.findLastNumber(truncateKey) != 0 {
+		log.problem = "table " + table.Shape.From + " was truncated during a load"
+	}
+	byteCount, err = log.resolveEntries(d.Store, index, maxBytes)
+	if err == nil && table.start.IsStaging {
+		byteCount, err = log.addPreviousSizes(d.Store, byteCount, maxBytes)
+	}
+	if err == nil {
+		d.pending = memory.GrowByDoubling(d.pending, byteCount)
+		return byteCount, d.writeEntries(index, log)
+	} else if !errors.Is(err, errTransactionTooLarge) {
+		return 0, err
+	}
+	cause := fmt.Sprintf("%v=%d bytes", err, table.MaxTransactionSize)
+	if table.Mapping == "" {
+		log.problem = cause
+		return 0, nil
+	} else if !log.isReplayable() {
+		log = nil
+	}
+	return 0, d.beginBacklog(index, table, backlog{Cause: cause}, log)
+}
+
 func (d *decoder) writeEntries(index freshness.CommitIndex, log *changeLog) error {
 	changeCount := 0
 	for i := range log.entries {
@@ -106,11 +133,15 @@ func (d *decoder) writeEntries(index freshness.CommitIndex, log *changeLog) erro
 			continue
 		}
 		key, value := log.getContent(entry.key), log.getContent(entry.value)
-		d.writeRow(index, log.table, key, value)
+		if err := d.writeRow(index, log.table, key, value); err != nil {
+			return err
+		}
 		if incomplete := log.getIncompleteRow(int32(i + 1)); incomplete != nil {
 			d.pending = d.pending.AppendSet(index, formatPrivateKey(incompleteKeyPrefix, key), incomplete.encode())
 		}
-		changeCount++
+		if !keyspace.IsPrivate(key) {
+			changeCount++
+		}
 		if name, isRecord := bytes.CutPrefix(key, []byte(systemKeyPrefix+recordPrefix)); isRecord {
 			if err := d.applyRecord(index, string(name), value); err != nil {
 				return err
@@ -121,15 +152,42 @@ func (d *decoder) writeEntries(index freshness.CommitIndex, log *changeLog) erro
 	return nil
 }
 
-// writeRow deletes key if value is nil.
-func (d *decoder) writeRow(index freshness.CommitIndex, table *tableState, key, value []byte) {
-	if value != nil {
-		d.pending = d.pending.AppendSet(index, key, value)
-	} else {
-		d.pending = d.pending.AppendDelete(index, key)
-		if table != nil && table.isLoading() {
-			d.pending = d.pending.AppendSet(index, formatPrivateKey(tombstoneKeyPrefix, key), nil)
+// writeRow applies a change from the stream. It deletes key if value is nil. The pending commits need not be in the
+// Store, because they leave the previous value of a staged row as it is.
+func (d *decoder) writeRow(index freshness.CommitIndex, table *tableState, key, value []byte) (err error) {
+	var stored tablestatus.Row
+	if table.stagesKey(key) {
+		stored, err = readStoredRow(d.Store, key)
+	} else if value == nil && table.isLoading() {
+		d.pending = d.pending.AppendSet(index, formatTombstoneKey(table.name, key), nil)
+	}
+	if err == nil {
+		d.replaceRow(index, table, key, stored, value)
+	}
+	return err
+}
+
+// replaceRow needs stored only if table stages key. A staged delete is its own tombstone.
+func (d *decoder) replaceRow(
+	index freshness.CommitIndex, table *tableState, key []byte, stored tablestatus.Row, value []byte,
+) {
+	switch {
+	case table.stagesKey(key):
+		staged := tablestatus.StagedRow{Previous: table.describeRows().SelectStagedValue(stored), Next: value}
+		if !stored.IsFound {
+			staged.Previous.Version = table.getLoadIndex()
 		}
+		d.stagedValue = staged.AppendTo(d.stagedValue[:0])
+		d.pending = d.pending.AppendSet(index, key, d.stagedValue)
+	case value != nil:
+		d.pending = d.pending.AppendSet(index, key, value)
+	default:
+		d.pending = d.pending.AppendDelete(index, key)
+	}
+	if keyspace.IsPrivate(key) {
+		return
+	} else if !table.start.IsStaging {
+		d.getStatus(table.name).changedAt = index
 	}
 	if !d.failedRows.recordValue(key, value) {
 		return
@@ -144,48 +202,4 @@ func (d *decoder) writeRow(index freshness.CommitIndex, table *tableState, key, 
 	if rowCount, _ := d.failedRows.summarizeTable(name); rowCount <= maxLoggedFailureCount && !bytes.Equal(value, catalog.IncompleteValue) {
 		d.env.Logger.Warn("a key is refused until its row is repaired", "table", name, "key", fmt.Sprintf("%.200s", key), "cause", cause)
 	}
-}
-
-// applyRecord follows the record of the table called name, which is deleted if encoded is nil. A record that no
-// connector has written says nothing about the rows in the Store.
-func (d *decoder) applyRecord(index freshness.CommitIndex, name string, encoded []byte) error {
-	previous := d.tableStates[name]
-	if previous != nil && bytes.Equal(previous.encoded, encoded) {
-		return nil
-	}
-	next, err := decodeRecord(slices.Clone(encoded))
-	if err != nil || next.Sequence != previous.getRecord().getSequence()+1 {
-		return &invalidation{offset: d.offset, reason: "the record of table " + name + " in system_rows was restored, deleted or edited"}
-	}
-	d.tableStates = maps.Clone(d.tableStates)
-	d.tablesVersion++
-	d.tableStates[name] = newTableState(name, previous, next, index)
-	start, err := json.Marshal(d.tableStates[name].start)
-	d.pending = d.pending.AppendSet(index, []byte(startKeyPrefix+name), start)
-	if !slices.Equal(previous.getRecord().getBlockedViews(), next.BlockedViews) {
-		clear(d.statuses)
-	}
-	if err != nil || previous != nil && previous.Token == next.Token && previous.IsLoaded == next.IsLoaded {
-		return err
-	}
-	// Every connector writes the status here, whatever it has written before.
-	delete(d.statuses, name)
-	switch {
-	case next.IsUnmapped:
-		d.env.Logger.Info("the rows of a table without a mapping are deleted", "table", name, "is_complete", next.IsLoaded)
-	case next.Shape == nil:
-		d.env.Logger.Error("a table is refused until its problem is repaired", "table", name, "cause", next.Cause)
-	case !next.IsLoaded:
-		d.env.Logger.Warn("a table is refused while it is loaded", "table", name, "cause", next.Cause)
-		d.metrics.reloadCount.WithLabelValues(name).Inc()
-	default:
-		d.env.Logger.Info("a table is loaded", "table", name)
-		remainingCount := maxTombstoneCleanupCount
-		return d.ScanPrefix([]byte(tombstoneKeyPrefix+name+":"), func(key, _ []byte, _ freshness.CommitIndex) bool {
-			d.pending = d.pending.AppendDelete(index, key)
-			remainingCount--
-			return remainingCount > 0
-		})
-	}
-	return nil
 }

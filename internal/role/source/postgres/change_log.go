@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"hash/maphash"
+	"maps"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -13,8 +14,8 @@ import (
 )
 
 const (
-	// maxLogBytes bounds the memory for the changes of one table in one transaction. It does not follow
-	// max_transaction_size, which can change while connectors are at different points of that transaction.
+	// maxLogBytes bounds the changes of one table in one transaction that a commit reads into memory. It does not
+	// follow max_transaction_size, which can change while connectors are at different points of that transaction.
 	maxLogBytes = 512 << 20
 	// entryOverheadBytes bounds what a logEntry and its index take beyond the key and the value.
 	entryOverheadBytes = 128
@@ -42,7 +43,13 @@ type changeLog struct {
 	lastNumbers map[uint32]int32
 	// partialRows holds the updates with unchanged TOAST values, by the number of their entry.
 	partialRows map[int32]*partialRow
-	byteCount   int
+	// formats are those of partialRows.
+	formats   []*catalog.RowFormat
+	byteCount int
+	// hasDroppedEntries says that neither memory nor a spool had room for one.
+	hasDroppedEntries bool
+	// firstChanges holds that of each leaf, if the table has a leaf index.
+	firstChanges map[uint32]leafChange
 	// spool, if set, continues entries. createSpool, unless it is nil, returns one if memory is short.
 	spool       *changeSpool
 	createSpool func() *changeSpool
@@ -53,6 +60,11 @@ type changeLog struct {
 	newFacts map[catalog.Fact]bool
 	// hasWideIdentity is that of any binding of the changes.
 	hasWideIdentity bool
+}
+
+type leafChange struct {
+	sequence int
+	index    freshness.CommitIndex
 }
 
 type logEntry struct {
@@ -71,6 +83,7 @@ type contentRange struct{ start, end uint32 }
 // zero, in the stored value of sourceKey.
 type partialRow struct {
 	fields       []catalog.Field
+	formatIndex  int
 	sourceKey    []byte
 	sourceNumber int32
 	// incomplete is set by resolveEntries.
@@ -154,19 +167,45 @@ func (l *changeLog) noteFact(fact catalog.Fact) {
 	l.newFacts[fact] = true
 }
 
-// appendEntry drops entries after the one that exceeds maxLogBytes. A rollback that removes that one covers them too.
-// value is nil for a delete, and if partial is set.
-func (l *changeLog) appendEntry(sequence int, key, value []byte, partial *partialRow) {
-	if l.byteCount > maxLogBytes || l.spool != nil && l.byteCount+l.spool.last.byteCount > maxLogBytes {
-		return
+func (l *changeLog) addFormat(format *catalog.RowFormat) (formatIndex int) {
+	if formatIndex = slices.Index(l.formats, format); formatIndex < 0 {
+		formatIndex, l.formats = len(l.formats), append(l.formats, format)
 	}
+	return formatIndex
+}
+
+func (l *changeLog) noteLeaf(oid uint32, noted leafChange) {
+	if l.firstChanges == nil {
+		l.firstChanges = map[uint32]leafChange{}
+	}
+	if _, isKnown := l.firstChanges[oid]; !isKnown {
+		l.firstChanges[oid] = noted
+	}
+}
+
+// changesRemovedLeaf reports whether a record of table has removed a leaf since the transaction changed it.
+func (l *changeLog) changesRemovedLeaf(table *tableState) bool {
+	for oid, first := range l.firstChanges {
+		if first.index < table.start.RemovedLeaves[oid] {
+			return true
+		}
+	}
+	return false
+}
+
+// appendEntry drops entries only after the one that exceeds maxLogBytes. A rollback that removes that one covers them
+// too. value is nil for a delete, and if partial is set.
+func (l *changeLog) appendEntry(sequence int, key, value []byte, partial *partialRow) {
 	if l.spool == nil && l.createSpool != nil && l.byteCount >= l.checkedBytes+spoolChunkBytes {
 		if l.checkedBytes, l.spool = l.byteCount, l.createSpool(); l.spool != nil {
 			l.spool.firstSequence = sequence
 		}
 	}
-	if l.spool != nil {
+	if l.spool != nil && (!l.spool.hasFailed || !l.exceedsLimit()) {
 		l.spool.appendEntry(sequence, key, value, partial)
+		return
+	} else if l.spool != nil || l.byteCount > maxResidentBytes+spoolChunkBytes {
+		l.hasDroppedEntries = true
 		return
 	}
 	hash, number := computeKeyHash(key), int32(len(l.entries)+1)
@@ -181,6 +220,7 @@ func (l *changeLog) appendEntry(sequence int, key, value []byte, partial *partia
 
 // removeEntries undoes the messages from sequence on.
 func (l *changeLog) removeEntries(sequence int) {
+	maps.DeleteFunc(l.firstChanges, func(_ uint32, first leafChange) bool { return first.sequence >= sequence })
 	if l.spool != nil && sequence > l.spool.firstSequence {
 		l.spool.removeEntries(sequence)
 		return
@@ -200,6 +240,53 @@ func (l *changeLog) removeEntries(sequence int) {
 	l.checkedBytes = min(l.checkedBytes, l.byteCount)
 }
 
+// exceedsLimit can be false for a log that loadSpool would take past maxLogBytes.
+func (l *changeLog) exceedsLimit() bool {
+	return l.byteCount > maxLogBytes || l.spool != nil && l.byteCount+l.spool.last.byteCount > maxLogBytes
+}
+
+// isReplayable reports whether visitEntries gives the whole effect of the transaction.
+func (l *changeLog) isReplayable() bool {
+	return l.problem == "" && !l.hasDroppedEntries && len(l.partialRows) == 0 && l.findLastNumber(truncateKey) == 0 &&
+		(l.spool == nil || !l.spool.hasOtherCalls)
+}
+
+// takeEntries moves the entries to a log that only supports visitEntries and closeSpool.
+func (l *changeLog) takeEntries() *changeLog {
+	taken := &changeLog{entries: l.entries, content: l.content, spool: l.spool}
+	l.entries, l.content, l.spool = nil, nil, nil
+	return taken
+}
+
+// visitEntries passes the key and the value of each entry to visit, in their order. It may be called once.
+func (l *changeLog) visitEntries(visit func(key, value []byte) error) error {
+	for _, entry := range l.entries {
+		if err := visit(l.getContent(entry.key), l.getContent(entry.value)); err != nil {
+			return err
+		}
+	}
+	if l.entries, l.content = nil, nil; l.spool == nil {
+		return nil
+	}
+	return l.spool.visitCalls(func(call *spooledCall) error { return visit(call.key, call.value) })
+}
+
+// addPreviousSizes adds to a result of resolveEntries what staging the entries would add.
+func (l *changeLog) addPreviousSizes(store *storage.Store, byteCount, maxBytes int) (int, error) {
+	status := l.table.describeRows()
+	for _, entry := range l.entries {
+		if key := l.getContent(entry.key); !entry.isSuperseded && l.table.stagesKey(key) {
+			stored, err := readStoredRow(store, key)
+			if err != nil {
+				return 0, err
+			} else if byteCount += len(status.SelectStagedValue(stored).Value); byteCount > maxBytes {
+				return 0, errTransactionTooLarge
+			}
+		}
+	}
+	return byteCount, nil
+}
+
 // needsStore reports whether resolveEntries can read the Store.
 func (l *changeLog) needsStore() bool {
 	return l.spool != nil || l.findLastNumber(truncateKey) != 0 || len(l.partialRows) > 0
@@ -208,6 +295,9 @@ func (l *changeLog) needsStore() bool {
 // resolveEntries leaves the net effect of the transaction in the entries that are not superseded, and returns its
 // encoded size, or errTransactionTooLarge if that exceeds maxBytes. store must hold every commit before index.
 func (l *changeLog) resolveEntries(store *storage.Store, index freshness.CommitIndex, maxBytes int) (byteCount int, err error) {
+	if l.exceedsLimit() {
+		return 0, errTransactionTooLarge
+	}
 	truncateNumber := int(l.findLastNumber(truncateKey))
 	countEntry := func(entry *logEntry) error {
 		if !entry.isSuperseded {

@@ -111,11 +111,14 @@ func TestOpenTransactionsShareOneLimitOfMemory(t *testing.T) {
 	second := appendMebibytes(2, 4)
 	require.Less(t, second.byteCount, 2<<20)
 
-	// A log past its own limit spools no more, and is too large without being read.
+	// A log past its own limit is too large without being read, and keeps its entries for a load.
 	second.spool.last.byteCount = maxLogBytes
 	appendMebibytes(2, 1)
-	require.Equal(t, maxLogBytes, second.spool.last.byteCount)
 	require.NoError(t, second.loadSpool())
 	_, err := second.resolveEntries(nil, 1, maxLogBytes)
 	require.ErrorIs(t, err, errTransactionTooLarge)
+	require.True(t, second.isReplayable())
+	entryCount := 0
+	require.NoError(t, second.takeEntries().visitEntries(func(_, _ []byte) error { entryCount++; return nil }))
+	require.Equal(t, 5, entryCount)
 }

@@ -14,8 +14,6 @@ const (
 	maxResidentBytes = maxLogBytes + 32<<20
 	// spoolChunkBytes is the size of a write, and what a changeLog may grow by without a look at the others.
 	spoolChunkBytes = 256 << 10
-	// spoolFileName is unlinked once it is open, so every changeSpool can use it.
-	spoolFileName = "transaction.spool"
 )
 
 // changeSpool holds the later calls of appendEntry and removeEntries of a changeLog in a file. The log repeats them at
@@ -30,19 +28,24 @@ type changeSpool struct {
 	marks []spoolMark
 	// hasFailed says that the disk takes no more, so buffer holds all further calls.
 	hasFailed bool
+	// hasOtherCalls says that there is a rollback, a TRUNCATE or a partialRow.
+	hasOtherCalls bool
+}
+
+// spooledCall is one of removeEntries unless isEntry. fields is nil unless the entry has a partialRow.
+type spooledCall struct {
+	isEntry               bool
+	sequence, formatIndex int
+	key, value, sourceKey []byte
+	fields                []catalog.Field
 }
 
 type spoolMark struct{ sequence, byteCount int }
 
 // createChangeSpool returns nil if it cannot create a file.
 func createChangeSpool(env *environment.Environment) *changeSpool {
-	path := env.FileSystem.PathJoin(env.DataDirectory, spoolFileName)
-	file, err := scratch.CreateSpool(env.FileSystem, path)
+	file, err := createUnlinkedSpool(env)
 	if err != nil {
-		return nil
-	}
-	if env.FileSystem.Remove(path) != nil {
-		_ = file.Close()
 		return nil
 	}
 	return &changeSpool{file: file}
@@ -53,9 +56,12 @@ func appendOptional(buffer, value []byte) []byte {
 	return codec.AppendBytes(codec.AppendBool(buffer, value != nil), value)
 }
 
+// readOptional returns a value that aliases the input.
 func readOptional(decoder *codec.Decoder) []byte {
-	if isPresent, value := decoder.ReadBool(), decoder.ReadBytes(); isPresent {
-		return append([]byte{}, value...)
+	if isPresent, value := decoder.ReadBool(), decoder.ReadBytes(); isPresent && len(value) == 0 {
+		return []byte{}
+	} else if isPresent {
+		return value
 	}
 	return nil
 }
@@ -63,8 +69,9 @@ func readOptional(decoder *codec.Decoder) []byte {
 func (s *changeSpool) appendEntry(sequence int, key, value []byte, partial *partialRow) {
 	s.buffer = codec.AppendUint(codec.AppendBool(s.buffer, true), sequence)
 	s.buffer = codec.AppendBool(appendOptional(codec.AppendBytes(s.buffer, key), value), partial != nil)
-	if partial != nil {
-		s.buffer = codec.AppendUint(codec.AppendBytes(s.buffer, partial.sourceKey), len(partial.fields))
+	if s.hasOtherCalls = s.hasOtherCalls || partial != nil || len(key) == 0; partial != nil {
+		s.buffer = codec.AppendUint(codec.AppendBytes(s.buffer, partial.sourceKey), partial.formatIndex)
+		s.buffer = codec.AppendUint(s.buffer, len(partial.fields))
 		for _, field := range partial.fields {
 			s.buffer = codec.AppendBool(appendOptional(s.buffer, field.Text), field.IsUnchanged)
 		}
@@ -82,7 +89,7 @@ func (s *changeSpool) removeEntries(sequence int) {
 	if sequence > s.last.sequence {
 		return
 	}
-	s.buffer = codec.AppendUint(codec.AppendBool(s.buffer, false), sequence)
+	s.buffer, s.hasOtherCalls = codec.AppendUint(codec.AppendBool(s.buffer, false), sequence), true
 	s.marks = slices.DeleteFunc(s.marks, func(mark spoolMark) bool { return mark.sequence >= sequence })
 	if s.last = (spoolMark{sequence: sequence - 1}); len(s.marks) > 0 {
 		s.last.byteCount = s.marks[len(s.marks)-1].byteCount
@@ -100,48 +107,56 @@ func (l *changeLog) closeSpool() {
 // loadSpool repeats the spooled calls, unless they are certain to exceed maxLogBytes.
 func (l *changeLog) loadSpool() error {
 	spool := l.spool
-	if spool == nil {
+	if spool == nil || l.exceedsLimit() {
 		return nil
 	}
 	defer func() { _ = spool.file.Close() }()
 	l.spool, l.createSpool = nil, nil
-	if l.byteCount+spool.last.byteCount > maxLogBytes {
-		l.byteCount += spool.last.byteCount
+	return spool.visitCalls(func(call *spooledCall) error {
+		if !call.isEntry {
+			l.removeEntries(call.sequence)
+			return nil
+		}
+		var partial *partialRow
+		if call.fields != nil {
+			partial = l.newPartialRow(call.sourceKey, call.fields)
+			partial.formatIndex = call.formatIndex
+		}
+		l.appendEntry(call.sequence, call.key, call.value, partial)
 		return nil
-	}
-	for {
-		chunk, err := spool.file.ReadRecord()
-		if err != nil {
-			return err
-		} else if chunk == nil {
-			return l.repeatCalls(spool.buffer)
-		}
-		if err := l.repeatCalls(chunk); err != nil {
-			return err
-		}
-	}
+	})
 }
 
-func (l *changeLog) repeatCalls(chunk []byte) error {
-	decoder := codec.NewDecoder(chunk)
-	for len(decoder.GetRemaining()) > 0 {
-		isEntry, sequence := decoder.ReadBool(), int(decoder.ReadUint())
-		if !isEntry {
-			l.removeEntries(sequence)
-			continue
+// visitCalls may be called once.
+func (s *changeSpool) visitCalls(visit func(*spooledCall) error) error {
+	for isLast := false; !isLast; {
+		chunk, err := s.file.ReadRecord()
+		if isLast = chunk == nil; isLast {
+			chunk = s.buffer
 		}
-		key, value := decoder.ReadBytes(), readOptional(&decoder)
-		var partial *partialRow
-		if decoder.ReadBool() {
-			sourceKey, fields := decoder.ReadBytes(), make([]catalog.Field, decoder.ReadCount())
-			for i := range fields {
-				fields[i] = catalog.Field{Text: readOptional(&decoder), IsUnchanged: decoder.ReadBool()}
-			}
-			partial = l.newPartialRow(sourceKey, fields)
+		var call spooledCall
+		for decoder := codec.NewDecoder(chunk); err == nil && len(decoder.GetRemaining()) > 0; {
+			call.decode(&decoder)
+			err = visit(&call)
 		}
-		l.appendEntry(sequence, key, value, partial)
+		if err != nil {
+			return err
+		}
 	}
-	return decoder.Finish()
+	return nil
+}
+
+func (c *spooledCall) decode(decoder *codec.Decoder) {
+	if *c = (spooledCall{isEntry: decoder.ReadBool(), sequence: int(decoder.ReadUint())}); !c.isEntry {
+		return
+	}
+	if c.key, c.value = decoder.ReadBytes(), readOptional(decoder); decoder.ReadBool() {
+		c.sourceKey, c.formatIndex = decoder.ReadBytes(), int(decoder.ReadUint())
+		c.fields = make([]catalog.Field, decoder.ReadCount())
+		for i := range c.fields {
+			c.fields[i] = catalog.Field{Text: readOptional(decoder), IsUnchanged: decoder.ReadBool()}
+		}
+	}
 }
 
 // createSpoolIfFull is changeLog.createSpool.

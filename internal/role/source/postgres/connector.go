@@ -66,7 +66,7 @@ type Connector struct {
 	failedRows failedRows
 	// viewCheck is that of the last inspection whose records are committed.
 	viewCheck *watch.Value[*catalog.ViewCheck]
-	// loadDelayCauses describes, by token, what keeps this connector's load of a table from ending.
+	// loadDelayCauses describes, by load ID, what keeps this connector's load of a table from ending.
 	loadDelayCauses sync.Map
 	// invalidation is a reason for a new snapshot that the next session must record in the database.
 	invalidation *invalidation
@@ -80,6 +80,7 @@ type metrics struct {
 	retainedBytes *prometheus.GaugeVec
 	loadCount     *prometheus.CounterVec
 	reloadCount   *prometheus.CounterVec
+	scanCount     *prometheus.CounterVec
 	changeCount   prometheus.Counter
 	failureCount  prometheus.Counter
 	// heartbeatSeconds runs from a heartbeat's moment to the end of each stage.
@@ -103,7 +104,10 @@ func Open(env *environment.Environment, settings Settings, url string) (*Connect
 	}); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.loadCheckpoint(), c.loadLineage(), c.loadPublished(), c.loadFence(), c.loadTableStates(), env.FileSystem.RemoveAll(c.getSorterDirectory())); err != nil {
+	// A crash of an earlier release leaves this directory.
+	earlierSorterDirectory := env.FileSystem.PathJoin(env.DataDirectory, "postgres-snapshot")
+	if err := errors.Join(c.loadCheckpoint(), c.loadLineage(), c.loadPublished(), c.loadFence(), c.loadTableStates(),
+		env.FileSystem.RemoveAll(earlierSorterDirectory)); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	factory := promauto.With(env.Metrics)
@@ -111,8 +115,14 @@ func Open(env *environment.Environment, settings Settings, url string) (*Connect
 		retainedBytes: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "freshpath_postgres_retained_wal_bytes", Help: "WAL that each connector's slot keeps PostgreSQL from removing."}, []string{"slot"}),
 		loadCount:     factory.NewCounterVec(prometheus.CounterOpts{Name: "freshpath_postgres_loads_total", Help: "Complete loads of the rows, from the database or from a peer."}, []string{"origin"}),
 		reloadCount:   factory.NewCounterVec(prometheus.CounterOpts{Name: "freshpath_postgres_table_reloads_total", Help: "Loads of one table beside the stream."}, []string{"table"}),
-		changeCount:   factory.NewCounter(prometheus.CounterOpts{Name: "freshpath_postgres_changes_total", Help: "Changed keys decoded from the stream."}),
-		failureCount:  factory.NewCounter(prometheus.CounterOpts{Name: "freshpath_postgres_session_failures_total", Help: "Sessions with the primary that ended in an error."}),
+		scanCount: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "freshpath_postgres_table_scans_total",
+			Help: "Reloads for which this connector has read the whole table with SQL.",
+		}, []string{"table"}),
+		changeCount: factory.NewCounter(prometheus.CounterOpts{Name: "freshpath_postgres_changes_total",
+			Help: "Changed keys decoded from the stream."}),
+		failureCount: factory.NewCounter(prometheus.CounterOpts{Name: "freshpath_postgres_session_failures_total",
+			Help: "Sessions with the primary that ended in an error."}),
 		heartbeatSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "freshpath_postgres_heartbeat_seconds", Help: "Time from sending a heartbeat until it is acknowledged, decoded and published.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),

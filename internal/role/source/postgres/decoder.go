@@ -36,6 +36,8 @@ type decoder struct {
 	begunXID  uint32
 	// row is the current message, if that changes a row.
 	row rowMessage
+	// stagedValue is scratch memory.
+	stagedValue []byte
 	// createSpool is createSpoolIfFull, bound once.
 	createSpool func() *changeSpool
 }
@@ -132,14 +134,23 @@ func (d *decoder) handleLogicalMessage(message *pglogrepl.LogicalDecodingMessage
 }
 
 // visitBindings passes to visit each table for which a change of a relation at index counts.
-func (d *decoder) visitBindings(index freshness.CommitIndex, relationID uint32, visit func(*binding, *changeLog)) error {
+func (d *decoder) visitBindings(
+	index freshness.CommitIndex, sequence int, relationID uint32, visit func(*binding, *changeLog),
+) error {
 	r := d.current.relations[relationID]
 	if r == nil {
 		return fmt.Errorf("the server has not described the relation with oid=%d", relationID)
 	}
 	for _, b := range d.listBindings(r) {
-		if index >= b.startIndex {
-			visit(b, d.current.getLog(b.table, d.createSpool))
+		if index < b.startIndex || index >= b.endIndex {
+			continue
+		}
+		log := d.current.getLog(b.table, d.createSpool)
+		if b.table.HasLeafIndex {
+			log.noteLeaf(relationID, leafChange{sequence: sequence, index: index})
+		}
+		if b.endIndex == freshness.MaxCommitIndex {
+			visit(b, log)
 		}
 	}
 	return nil
@@ -156,8 +167,8 @@ func (d *decoder) changeRow(index freshness.CommitIndex, data []byte) error {
 		}
 	}
 	sequence := d.current.countMessage(d.row.xid)
-	return d.visitBindings(index, d.row.relationID, func(b *binding, log *changeLog) {
-		if err := b.logChange(log, sequence, d.row.oldTuple, d.row.newTuple, d.encoding); err != nil {
+	return d.visitBindings(index, sequence, d.row.relationID, func(b *binding, log *changeLog) {
+		if err := b.logChange(log, index, sequence, &d.row, d.encoding); err != nil {
 			log.problem = err.Error()
 		}
 	})
@@ -166,7 +177,7 @@ func (d *decoder) changeRow(index freshness.CommitIndex, data []byte) error {
 func (d *decoder) truncateTables(index freshness.CommitIndex, xid uint32, relationIDs []uint32) (err error) {
 	sequence := d.current.countMessage(xid)
 	for _, relationID := range relationIDs {
-		err = cmp.Or(err, d.visitBindings(index, relationID, func(b *binding, log *changeLog) {
+		err = cmp.Or(err, d.visitBindings(index, sequence, relationID, func(b *binding, log *changeLog) {
 			if b.table.Shape.IsPartitioned {
 				log.problem = "a partition of table " + b.table.Shape.From + " was truncated"
 			} else {

@@ -18,11 +18,13 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 4, "seeds of TestRandomStatementsMatchSQL; an odd one has a partitioned table")
+	seedCount = flag.Uint64("seeds", 7, "seeds of TestRandomStatementsMatchSQL; an odd one has a partitioned table")
 	stepCount = flag.Int("steps", 150, "statements for each seed")
 )
 
@@ -49,6 +51,10 @@ var (
 	schemaStatements = []string{
 		"ALTER TABLE prices ADD extra$N integer DEFAULT $N",
 		"ALTER TABLE prices ADD extra$N float8 DEFAULT random()",
+		"ALTER TABLE prices ADD extra$N text; UPDATE prices SET extra$N = 'a$N' WHERE id > $K",
+		"ALTER TABLE prices ADD extra$N integer[] DEFAULT '{$N,NULL}'; COMMIT; BEGIN; " +
+			"UPDATE prices SET extra$N = NULL WHERE id > $K",
+		"ALTER TABLE prices ADD extra$N unit; COMMIT; BEGIN; UPDATE prices SET extra$N = '$U' WHERE id = $K",
 		"ALTER TABLE prices DROP $C",
 		"ALTER TABLE prices RENAME $C TO extra$N",
 		"ALTER TABLE prices ALTER $C TYPE text",
@@ -97,7 +103,14 @@ func TestRandomStatementsMatchSQL(t *testing.T) {
 					schema += fmt.Sprintf("; CREATE TABLE part%[1]d PARTITION OF prices FOR VALUES WITH (MODULUS 3, REMAINDER %[1]d)", i)
 				}
 			}
-			r.fixture = newFixture(t, schema+orderTable, `tables: [{from: prices, key: "price:id"}, `+orderMapping+"]")
+			section := `tables: [{from: prices, key: "price:id"}, ` + orderMapping + "]"
+			if seed%8/2 == 2 {
+				section += ", max_transaction_size: 48KiB"
+			}
+			r.fixture = newFixture(t, schema+orderTable, section)
+			if seed%8/2 == 3 {
+				r.clusterVersion = version.Initial
+			}
 			r.conn = r.connect("SELECT")
 			r.runSteps()
 		})
@@ -191,26 +204,59 @@ func (r *differentialRun) fillStatement(statement string, step int) string {
 		"$U", selectName("SELECT unnest(enum_range(NULL::unit))::text"), "$S", selectName("SELECT unnest(enum_range(NULL::size))::text")).Replace(statement)
 }
 
-// replayStream compares the prices at each step at which they are not refused, and returns the hash of each change of a row.
+// replayStream compares the prices at each step at which they are current or outdated, and returns the hash of each
+// change of a row.
 func (r *differentialRun) replayStream(c *runningConnector, start, last freshness.CommitIndex) map[string]uint64 {
-	rows, hashes, isRefused, comparedCount := map[string]string{}, map[string]uint64{}, false, 0
+	stored, hashes, comparedCount := map[string]tablestatus.Row{}, map[string]uint64{}, 0
+	// Another connector can have stated the last valid index, at which this one had only a suspicion.
+	history, indexes := map[freshness.CommitIndex]map[string]string{0: {}}, []freshness.CommitIndex{0}
+	var status tablestatus.Status
+	resolveRows := func(maxVersion freshness.CommitIndex) map[string]string {
+		rows := map[string]string{}
+		for key, row := range stored {
+			if row = status.ResolveRow(row); row.IsFound && row.Version <= maxVersion {
+				rows[key] = string(row.Value)
+			}
+		}
+		return rows
+	}
+	finishCommit := func(index freshness.CommitIndex) {
+		history[index], indexes = resolveRows(index), append(indexes, index)
+		if valid := status.LastValid; valid.IsSet() {
+			count, _ := slices.BinarySearch(indexes, valid.Through+1)
+			expected := history[indexes[count-1]]
+			if valid.IsIntact {
+				require.Equal(r.t, expected, history[index], "index=%d", index)
+			}
+			for key, value := range resolveRows(valid.Through) {
+				require.Equal(r.t, expected[key], value, "index=%d key=%s", index, key)
+			}
+		}
+	}
+	previousIndex := start
 	c.visitChanges(start, func(next change.Change) {
+		if next.Index > last {
+			return
+		} else if next.Index != previousIndex {
+			finishCommit(previousIndex)
+		}
 		key := string(next.Key)
-		if table, isStatus := keyspace.CutTableStatusKey(next.Key); isStatus || next.Index > last {
+		previousIndex = next.Index
+		if table, isStatus := keyspace.CutTableStatusKey(next.Key); isStatus {
 			if string(table) == "price" {
-				isRefused = len(next.Value) > 0
+				status = tablestatus.Decode(next.Value)
 			}
 			return
 		}
 		hashes[fmt.Sprint(next.Index, " ", next.Kind, " ", key)] = xxh3.Hash(next.Value)
 		switch step, _ := strconv.Atoi(string(next.Value)); {
-		case key == "order:1" && !isRefused && r.expected[step] != nil:
-			r.requireEqualRows(step, rows)
+		case key == "order:1" && status.Cause == "" && r.expected[step] != nil:
+			r.requireEqualRows(step, resolveRows(next.Index))
 			comparedCount++
 		case next.Kind == change.KindDelete:
-			delete(rows, key)
+			delete(stored, key)
 		case strings.HasPrefix(key, "price:"):
-			rows[key] = string(next.Value)
+			stored[key] = tablestatus.Row{Value: next.Value, IsFound: true, Version: next.Index}
 		}
 	})
 	require.Greater(r.t, comparedCount, *stepCount/10)

@@ -79,3 +79,8 @@ func (f *failedRows) listIncompleteKeys(name string, maxCount int) (keys []strin
 	}
 	return keys
 }
+
+func isRowFailure(value []byte) bool {
+	_, isFailure := lookup.DecodeRowFailure(value)
+	return isFailure
+}

@@ -24,7 +24,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
@@ -58,6 +60,8 @@ type fixture struct {
 	volatileDisks map[string]vfs.FS
 	// configureConnector, unless it is nil, is called before each connector runs.
 	configureConnector func(*Connector)
+	// clusterVersion is that of the next start of a connector. Zero selects the newest.
+	clusterVersion version.Cluster
 }
 
 type runningConnector struct {
@@ -184,6 +188,8 @@ func (f *fixture) waitUntilBlocking(conn *pgx.Conn) {
 func (f *fixture) startConnector(name string) *runningConnector {
 	env := testenv.New(f.t, f.network.NewHost(name), f.placement, name, f.cfg)
 	env.Endpoint = &wire.Endpoint{Network: env.Endpoint.Network, Self: env.Self}
+	require.NoError(f.t, env.Endpoint.ClusterVersion.Activate("the test",
+		cmp.Or(f.clusterVersion, version.Supported.Max)))
 	env.Server = wire.NewServer(env.Endpoint)
 	if f.disks[name] == nil {
 		f.disks[name] = env.FileSystem
@@ -238,18 +244,23 @@ func (c *runningConnector) waitForFailure(expected string) {
 	c.waitUntil(expected, func() bool { return strings.Contains(fmt.Sprint(c.GetDetails()["waiting_for"]), expected) })
 }
 
-// readRows returns the prices that the Store holds now, with their versions, and the cause for which they are refused.
+// readRows returns the prices that the Store holds now, with their versions, and the cause for which they are not
+// current.
 func (c *runningConnector) readRows() (values map[string]string, versions map[string]freshness.CommitIndex, refusal string) {
-	values, versions, refusal = map[string]string{}, map[string]freshness.CommitIndex{}, "no status"
+	values, versions = map[string]string{}, map[string]freshness.CommitIndex{}
+	status := tablestatus.Status{Cause: "no status"}
+	// The status rows precede the prices.
 	require.NoError(c.f.t, c.ScanRange(nil, nil, func(key, value []byte, version freshness.CommitIndex) bool {
-		if bytes.HasPrefix(key, []byte("price:")) {
-			values[string(key)], versions[string(key)] = string(value), version
-		} else if table, _ := keyspace.CutTableStatusKey(key); string(table) == "price" {
-			refusal = string(value)
+		if table, _ := keyspace.CutTableStatusKey(key); string(table) == "price" {
+			status = tablestatus.Decode(value)
+		}
+		row := status.ResolveRow(tablestatus.Row{Value: value, IsFound: true, Version: version})
+		if row.IsFound && bytes.HasPrefix(key, []byte("price:")) {
+			values[string(key)], versions[string(key)] = string(row.Value), row.Version
 		}
 		return true
 	}))
-	return values, versions, refusal
+	return values, versions, status.Cause
 }
 
 // listRows returns the first prices that are not refused.
@@ -297,7 +308,7 @@ func (c *runningConnector) requireNoRefusal(table string, position freshness.Com
 	c.f.t.Helper()
 	c.waitUntilFresh().visitChanges(position, func(next change.Change) {
 		if name, _ := keyspace.CutTableStatusKey(next.Key); string(name) == table {
-			require.Empty(c.f.t, string(next.Value))
+			require.Empty(c.f.t, tablestatus.Decode(next.Value).Cause)
 		}
 	})
 }

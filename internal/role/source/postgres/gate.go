@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
@@ -42,8 +40,8 @@ type gate struct {
 	requiredLSN pglogrepl.LSN
 	pendingXIDs []uint32
 	reloadHints []reloadHint
-	// statuses holds the value of each status row that the session has written.
-	statuses map[string]string
+	// statuses holds the status row of each table.
+	statuses map[string]*statusRow
 }
 
 // pendingCommit has its changes from offset on.
@@ -75,18 +73,15 @@ func (s *session) newGate() *gate {
 	own := s.checkpoint.Load()
 	g := &gate{
 		session: s, acknowledged: watch.NewValue(&acknowledgement{}), heartbeatRequests: make(chan struct{}, 1),
-		reloadCauses: watch.NewValue[map[string]string](nil), state: *s.newCheckpoint(own.last), tableStates: s.tables.Load(), statuses: map[string]string{},
+		reloadCauses: watch.NewValue[map[string]string](nil), state: *s.newCheckpoint(own.last),
+		tableStates: s.tables.Load(), statuses: map[string]*statusRow{},
 	}
 	for _, known := range append(slices.Clone(s.known), own) {
 		if known.offset == s.offset && known.last.xid != 0 && known.last.lsn >= own.last.lsn {
 			g.expected = append(g.expected, known.last)
 		}
 	}
-	for name := range g.tableStates {
-		if value, version, err := s.Get(keyspace.AppendTableStatusKey(nil, name)); err == nil && version != 0 {
-			g.statuses[name] = string(value)
-		}
-	}
+	g.loadStatuses()
 	return g
 }
 
@@ -192,54 +187,6 @@ func (g *gate) waitForAcknowledgement(ctx context.Context) (map[string]*record, 
 	}
 }
 
-// addStatuses returns g.pending with the status rows. If a table's token in records is not the one that the stream has
-// reached, any pending commit can follow the DDL. Connectors notice that at different commits, and a subscriber may
-// change between them at any, so each commit repeats the refusal until the new record arrives.
-func (g *gate) addStatuses(records map[string]*record) change.Batch {
-	var changed, repeated []string
-	blockedViews, hasUnreachedBlock := g.listBlockedViews(records)
-	for name, newest := range records {
-		reached := g.tableStates[name].getRecord()
-		cause, isAhead := reached.describeRefusal(), newest.Token != reached.getToken()
-		if isAhead {
-			cause = cmp.Or(newest.describeRefusal(), "the connector has not reached its last load")
-		}
-		status := keyspace.FormatTableStatus(cause, blockedViews)
-		if isAhead || hasUnreachedBlock {
-			repeated = append(repeated, name)
-		} else if written, isWritten := g.statuses[name]; !isWritten || written != status {
-			changed = append(changed, name)
-		}
-		g.statuses[name] = status
-	}
-	if changed == nil && repeated == nil {
-		return g.pending
-	}
-	var changes change.Batch
-	names, copiedLength := append(changed, repeated...), 0
-	for _, next := range g.pendingCommits {
-		changes, copiedLength = append(changes, g.pending[copiedLength:next.offset]...), next.offset
-		for _, name := range names {
-			changes = changes.AppendSet(next.index, keyspace.AppendTableStatusKey(nil, name), []byte(g.statuses[name]))
-		}
-		names = repeated
-	}
-	return append(changes, g.pending[copiedLength:]...)
-}
-
-// listBlockedViews returns the views that records or the stream's own block, and reports whether only records block one.
-func (g *gate) listBlockedViews(records map[string]*record) (fingerprints []string, hasUnreachedBlock bool) {
-	var reached, newest []string
-	for name, known := range records {
-		newest = known.BlockedViews
-		if state := g.tableStates[name]; state != nil {
-			reached = state.BlockedViews
-		}
-	}
-	fingerprints = slices.Compact(slices.Sorted(slices.Values(slices.Concat(reached, newest))))
-	return fingerprints, len(fingerprints) > len(reached)
-}
-
 // publishPending publishes the pending commits once they are acknowledged.
 func (g *gate) publishPending(ctx context.Context) error {
 	if len(g.pendingCommits) == 0 {
@@ -259,6 +206,9 @@ func (g *gate) publishPending(ctx context.Context) error {
 	}
 	state, index := g.state, g.pendingCommits[len(g.pendingCommits)-1].index
 	segment := change.Segment{From: g.GetPosition(), Through: index, Changes: g.addStatuses(records).AppendSet(index, checkpointKey, state.appendTo(nil))}
+	if err := g.saveOverwrittenRows(); err != nil {
+		return err
+	}
 	if g.published.Load() != nil {
 		if err := g.advancePublished(&state); err != nil {
 			return err

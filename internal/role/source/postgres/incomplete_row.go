@@ -6,7 +6,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/store/storage"
 )
@@ -42,8 +41,12 @@ func (l *changeLog) resolvePartialRow(store *storage.Store, index freshness.Comm
 	if err != nil {
 		return nil, err
 	}
-	if _, isFailure := lookup.DecodeRowFailure(previous); previous != nil && !isFailure {
-		return l.table.Shape.EncodeValue(key, row.fields, previous), nil
+	format := l.formats[row.formatIndex]
+	if previous != nil && !isRowFailure(previous) {
+		return format.EncodeValue(key, row.fields, previous), nil
+	} else if len(format.Columns) > len(l.table.Shape.Columns) {
+		// A repair would omit the new column.
+		l.problem = "an update omitted a TOAST value of table " + format.From + " as a column was added"
 	}
 	next := incompleteRow{sinceIndex: index}
 	if source != nil {
@@ -52,7 +55,8 @@ func (l *changeLog) resolvePartialRow(store *storage.Store, index freshness.Comm
 		}
 	}
 	var value []byte
-	if value, next.known = l.table.Shape.EncodeIncomplete(key, row.fields, next.known); bytes.Equal(value, catalog.IncompleteValue) {
+	value, next.known = format.EncodeIncomplete(key, row.fields, next.known)
+	if bytes.Equal(value, catalog.IncompleteValue) {
 		row.incomplete, l.byteCount = &next, l.byteCount+len(next.known)
 	}
 	return value, nil
@@ -63,8 +67,8 @@ func (l *changeLog) readSource(store *storage.Store, row *partialRow) (value []b
 	if row.sourceNumber != 0 {
 		return l.getContent(l.entries[row.sourceNumber-1].value), l.getIncompleteRow(row.sourceNumber), nil
 	}
-	value, version, err := store.Get(row.sourceKey)
-	if err != nil || l.table.isLoading() && version <= l.table.start.Load {
+	value, version, err := readNextValue(store, row.sourceKey)
+	if err != nil || l.table.isLoading() && version <= l.table.getLoadIndex() {
 		return nil, nil, err
 	}
 	incomplete, err = readIncompleteRow(store, row.sourceKey, value)
@@ -81,10 +85,10 @@ func (l *changeLog) getIncompleteRow(number int32) *incompleteRow {
 
 // completeRow returns the value of a key that has been updated since a patch read it, if the omitted fields have not.
 func (d *decoder) completeRow(table *tableState, read *change.Change) (value []byte, isComplete bool, err error) {
-	if _, isFailure := lookup.DecodeRowFailure(read.Value); isFailure || read.Value == nil || read.Index == 0 {
+	if isRowFailure(read.Value) || read.Value == nil || read.Index == 0 {
 		return nil, false, nil
 	}
-	stored, _, err := d.Get(read.Key)
+	stored, _, err := readNextValue(d.Store, read.Key)
 	if err != nil {
 		return nil, false, err
 	}

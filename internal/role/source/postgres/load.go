@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
@@ -126,10 +126,7 @@ func (s *session) runWithKeepAlive(ctx context.Context, run func(context.Context
 
 // takeSnapshot loads the tables of records. It adds each one that it cannot read to reloadCauses.
 func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, reloadCauses map[string]string) error {
-	sorter, err := s.openSorter()
-	if err != nil {
-		return err
-	}
+	sorter := s.newSorter()
 	defer sorter.discard()
 	start, err := s.createSlot(ctx, true)
 	if err != nil {
@@ -137,7 +134,8 @@ func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, 
 	}
 	state := s.newCheckpoint(commitID{lsn: start})
 	index := state.computeIndex(start)
-	if err := sorter.addRow(lineageKey, newLineage(index).AppendTo(nil)); err != nil {
+	writer := sorter.newWriter()
+	if err := cmp.Or(writer.addRow(lineageKey, newLineage(index).AppendTo(nil)), writer.flushRows()); err != nil {
 		return err
 	}
 	// The control connection holds the exclusive lock meanwhile, so a stalled WAL sender would block every connector.
@@ -145,57 +143,69 @@ func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, 
 	if err := s.streamReader.runWithTimeout(ctx, s.loadSilenceTimeout, readTables); err != nil {
 		return err
 	}
-	sorted, err := sorter.OpenSnapshot(change.Filter{Slots: keyspace.AllSlots, IncludesPrivate: true})
-	if err != nil {
-		return err
-	}
-	defer func() { _ = sorted.Close() }()
 	rows := change.Batch(nil).AppendSet(index, checkpointKey, state.appendTo(nil))
 	return s.restoreRows(ctx, index, func() (change.Batch, error) {
-		if first := rows; first != nil {
-			rows = nil
-			return first, nil
+		for len(rows) < batchBytes {
+			key, value, err := sorter.popRow()
+			if errors.Is(err, io.EOF) && len(rows) > 0 {
+				break
+			} else if err != nil {
+				return nil, err
+			}
+			rows = rows.AppendSet(index, key, value)
 		}
-		unversioned, err := sorted.ReadRows(batchBytes)
-		var versioned change.Batch
-		for row := range unversioned.All() {
-			row.Index = index
-			versioned = versioned.Append(row)
-		}
-		return versioned, err
+		full := rows
+		rows = make(change.Batch, 0, cap(rows))
+		return full, nil
 	})
 }
 
 // readTables adds the rows of records to sorter, and ends the transaction that createSlot began.
 func (s *session) readTables(ctx context.Context, records map[string]*record, sorter *sorter, reloadCauses map[string]string) error {
-	if err := s.stream.Exec(ctx, "SET LOCAL lock_timeout = '"+tableLockTimeout+"'; SAVEPOINT before_read").Close(); err != nil {
+	const savepointSQL = "SET LOCAL lock_timeout = '" + tableLockTimeout + "'; SAVEPOINT before_read"
+	results, err := s.stream.Exec(ctx, "SELECT pg_export_snapshot(); "+savepointSQL).ReadAll()
+	if err != nil {
 		return err
 	}
-	readTable := func(shape *catalog.Shape) error {
+	importSQL := catalog.BeginSQL + "; SET TRANSACTION SNAPSHOT " + catalog.QuoteText(string(results[0].Rows[0][0])) +
+		"; " + savepointSQL
+	readTable := func(name string, table *record) error {
 		findRole := func(ctx context.Context) (catalog.Reader, error) {
-			if shape == s.catalog.System {
+			if name == catalog.SystemTable {
 				return catalog.Reader{}, nil
 			}
-			return s.findReaderRole(shape, func(sql string, arguments []any, result any) error { return s.query(ctx, sql, arguments, result) })
+			return s.findReaderRole(table.Shape, func(sql string, arguments []any, result any) error {
+				return s.query(ctx, sql, arguments, result)
+			})
 		}
-		reader := &tableReader{conn: s.stream, encoding: s.encoding, shape: shape, isInSnapshot: true, findRole: findRole}
-		return reader.readInChunks(ctx, sorter)
+		reader := tableReader{conn: s.stream, encoding: s.encoding, shape: table.Shape, isInSnapshot: true,
+			findRole: findRole}
+		sink := &tableSink{sorter: sorter, name: name, hasLeafIndex: table.HasLeafIndex, indexesFailures: true}
+		return reader.readInChunks(ctx, sink, func(ctx context.Context, read readFunction) error {
+			return s.runOnNewConnection(ctx, func(ctx context.Context, helper *loader) error {
+				further := reader
+				if further.conn = helper.conn.PgConn(); further.conn.Exec(ctx, importSQL).Close() != nil {
+					return nil
+				}
+				return read(ctx, &further)
+			})
+		})
 	}
-	if err := readTable(s.catalog.System); err != nil {
+	if err := readTable(catalog.SystemTable, &record{Shape: s.catalog.System}); err != nil {
 		return err
 	}
-	for _, table := range records {
+	for name, table := range records {
 		if table.Shape == nil {
 			continue
 		}
 		s.setActivity("the snapshot of table %s", table.Shape.From)
-		if err := readTable(table.Shape); isStatementError(err) || errors.Is(err, errUnreadable) {
+		if err := readTable(name, table); isStatementError(err) || errors.Is(err, errUnreadable) {
 			reloadCauses[table.Token] = fmt.Sprintf("the snapshot of table %s failed: %v", table.Shape.From, err)
 		} else if err != nil {
 			return err
 		}
 	}
-	return errors.Join(sorter.flushRows(), s.stream.Exec(ctx, "COMMIT").Close())
+	return s.stream.Exec(ctx, "COMMIT").Close()
 }
 
 // restoreRows replaces the content of the Store by the rows that readRows returns until io.EOF. They

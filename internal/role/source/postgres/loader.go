@@ -1,11 +1,9 @@
 package postgres
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"maps"
 	"sync"
 	"time"
@@ -14,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
@@ -25,10 +22,6 @@ const (
 	// A failed load, or one that another connector runs, is tried again after a delay that doubles between these.
 	minLoadRetryDelay = 250 * time.Millisecond
 	maxLoadRetryDelay = 8 * time.Second
-	// patchBytes bounds the time for which one patch delays the commits after it.
-	patchBytes = 128 << 10
-	// maxPatchRate, in bytes per second, is that of a bulk feed of 100,000 rows a second, which every role sustains.
-	maxPatchRate = 8 << 20
 	// keepAliveInterval is well below idleTimeout.
 	keepAliveInterval = 2 * time.Second
 )
@@ -47,6 +40,8 @@ type loader struct {
 
 	lastPatchLSN pglogrepl.LSN
 	nextPatchAt  time.Time
+	// impliedBytes is what the next patch makes each connector write, beyond its own content.
+	impliedBytes int
 }
 
 // runLoaders keeps one goroutine for each table's current load until ctx ends.
@@ -58,16 +53,16 @@ func (s *session) runLoaders(ctx context.Context) error {
 		tables, changed := s.tables.Watch()
 		ended := maps.Clone(stopFunctions)
 		for _, table := range tables {
-			delete(ended, table.Token)
-			if stopFunctions[table.Token] == nil {
+			loadID := table.getLoadID()
+			if delete(ended, loadID); stopFunctions[loadID] == nil {
 				workerCtx, cancel := context.WithCancel(ctx)
-				stopFunctions[table.Token] = cancel
-				workers.Go(func() { s.maintainTable(workerCtx, table.name, table.Token, connections) })
+				stopFunctions[loadID] = cancel
+				workers.Go(func() { s.maintainTable(workerCtx, table, connections) })
 			}
 		}
-		for token, stop := range ended {
+		for loadID, stop := range ended {
 			stop()
-			delete(stopFunctions, token)
+			delete(stopFunctions, loadID)
 		}
 		select {
 		case <-changed:
@@ -77,15 +72,26 @@ func (s *session) runLoaders(ctx context.Context) error {
 	}
 }
 
-// maintainTable completes the load with token, and then reads incomplete rows again.
-func (s *session) maintainTable(ctx context.Context, name, token string, connections *semaphore.Weighted) {
-	defer s.loadDelayCauses.Delete(token)
+// maintainTable completes the load of first, and then reads incomplete rows again and cleans up staged ones.
+func (s *session) maintainTable(ctx context.Context, first *tableState, connections *semaphore.Weighted) {
+	name, loadID := first.name, first.getLoadID()
+	discardLog := func() {
+		if log := first.takeBacklogLog(); log != nil {
+			log.closeSpool()
+		}
+	}
+	defer discardLog()
+	defer s.loadDelayCauses.Delete(loadID)
+	defer s.restorations.Delete(loadID)
 	for delay, hasStalled := time.Duration(0), false; watch.Sleep(ctx, delay); {
 		table, err := s.tables.Load()[name], error(nil)
-		if table.getRecord().getToken() != token {
+		if table.getLoadID() != loadID {
 			return
+		} else if !table.hasBacklog() {
+			discardLog()
 		}
-		if (table.isLoading() || table.Shape != nil && s.failedRows.listIncompleteKeys(name, 1) != nil) && connections.Acquire(ctx, 1) == nil {
+		needsRepair := table.Shape != nil && s.failedRows.listIncompleteKeys(name, 1) != nil
+		if (table.isLoading() || table.needsCleanup() || needsRepair) && connections.Acquire(ctx, 1) == nil {
 			l := &loader{session: s, table: table, skipsLock: hasStalled}
 			err = l.reader.runWithTimeout(ctx, s.loadSilenceTimeout, l.run)
 			hasStalled = hasStalled || errors.Is(err, errSilence)
@@ -96,7 +102,7 @@ func (s *session) maintainTable(ctx context.Context, name, token string, connect
 			delay = loadPollInterval
 		} else if ctx.Err() == nil && !errors.Is(err, errLoadedElsewhere) {
 			s.env.Logger.Warn("the load of a table failed, and will be repeated", "table", name, "error", err)
-			s.loadDelayCauses.Store(token, err.Error())
+			s.loadDelayCauses.Store(loadID, err.Error())
 		}
 	}
 }
@@ -123,29 +129,55 @@ func (l *loader) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { _ = l.conn.Close(ctx) }()
+	if isSent, err := l.sendRestoration(ctx); isSent {
+		return err
+	}
 	var isLocked bool
-	if err := l.conn.QueryRow(connectCtx, "SELECT pg_try_advisory_lock(hashtextextended($1, 0))", l.table.Token).Scan(&isLocked); err != nil || !isLocked && !l.skipsLock {
+	err = l.conn.QueryRow(connectCtx, "SELECT pg_try_advisory_lock(hashtextextended($1, 0))", l.table.getLoadID()).
+		Scan(&isLocked)
+	if err != nil || !isLocked && !l.skipsLock {
 		return cmp.Or(err, errLoadedElsewhere)
 	}
+	// This connector's stream may lag behind the end of the work, which another connector has done.
+	if err := l.catchUp(ctx); err != nil || l.table == nil {
+		return err
+	}
 	if !l.table.isLoading() {
-		return l.repairRows(ctx)
-	}
-	// This connector's stream may lag.
-	if current, err := l.readLoadingRecord(ctx); err != nil || current == nil {
+		if err = l.repairRows(ctx); l.table.needsCleanup() && (err == nil || isStatementError(err)) {
+			err = cmp.Or(l.cleanUpRows(ctx), err)
+		}
 		return err
 	}
-	sorted, err := l.openSorter()
+	if err = l.loadTable(ctx); err == nil && l.table.hasBacklog() {
+		err = l.commitPatch(ctx, patchBacklogEnd, nil)
+	}
 	if err != nil {
-		return err
-	}
-	defer sorted.discard()
-	if err := l.loadTable(ctx, sorted); err != nil {
 		return err
 	}
 	for err = errRecordConflict; errors.Is(err, errRecordConflict); {
 		err = l.finishLoad(ctx)
 	}
 	return err
+}
+
+// catchUp sets l.table to its state after every earlier commit, or to nil if that has another load.
+func (l *loader) catchUp(ctx context.Context) error {
+	loadID := l.table.getLoadID()
+	for index, isReached := freshness.CommitIndex(0), false; !isReached; {
+		// The statement also keeps the connection from being idle.
+		var lsn pglogrepl.LSN
+		if err := l.conn.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()").Scan(&lsn); err != nil {
+			return err
+		}
+		index = cmp.Or(index, freshness.CommitIndex(l.offset+uint64(lsn)))
+		waitCtx, cancel := context.WithTimeout(ctx, keepAliveInterval)
+		isReached = l.GetTracker().WaitForPosition(waitCtx, index)
+		cancel()
+	}
+	if l.table = l.tables.Load()[l.table.name]; l.table.getLoadID() != loadID {
+		l.table = nil
+	}
+	return nil
 }
 
 // readLoadingRecord returns nil if the load has ended in the database.
@@ -173,73 +205,25 @@ func (l *loader) finishLoad(ctx context.Context) error {
 	return l.conn.SendBatch(ctx, &batch).Close()
 }
 
-func (l *loader) loadTable(ctx context.Context, sorted *sorter) error {
-	if l.table.Shape != nil {
-		if err := l.waitForWriters(ctx); err != nil {
-			return err
-		}
-		if err := l.runReader(ctx, func(reader *tableReader) error { return reader.readInChunks(ctx, sorted) }); err != nil {
-			return err
-		}
-		if err := sorted.flushRows(); err != nil {
-			return err
-		}
-	}
-	if err := l.emitDifferences(ctx, sorted); err != nil || l.table.Shape == nil {
-		return err
-	}
-	// A row that cannot be read refuses only its key.
-	if err := l.repairRows(ctx); !isStatementError(err) {
-		return err
-	}
-	return nil
+// runHelper is a helperRunner.
+func (l *loader) runHelper(ctx context.Context, read readFunction) error {
+	return l.runOnNewConnection(ctx, func(ctx context.Context, helper *loader) error {
+		helper.table = l.table
+		return helper.runReader(ctx, func(reader *tableReader) error { return read(ctx, reader) })
+	})
 }
 
-// emitDifferences merges the rows of sorted with those of the Store.
-func (l *loader) emitDifferences(ctx context.Context, sorted *sorter) error {
-	prefix := l.table.name + ":"
-	var storedErr error
-	readStored, stop := iter.Pull2(func(yield func(key, value []byte) bool) {
-		storedErr = l.ScanPrefix([]byte(prefix), func(key, value []byte, _ freshness.CommitIndex) bool { return yield(key, value) })
+// runOnNewConnection does nothing if the server accepts no further connection.
+func (s *session) runOnNewConnection(ctx context.Context, run func(context.Context, *loader) error) error {
+	helper := &loader{session: s}
+	return helper.reader.runWithTimeout(ctx, s.loadSilenceTimeout, func(ctx context.Context) error {
+		connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		if err := helper.connect(connectCtx); err != nil {
+			s.env.Logger.Info("a load continues with fewer connections", "error", err)
+			return nil
+		}
+		defer func() { _ = helper.conn.Close(ctx) }()
+		return run(ctx, helper)
 	})
-	defer stop()
-	var changes change.Batch
-	sentAt := time.Now()
-	sendIfDue := func() error {
-		if len(changes) < patchBytes && time.Since(sentAt) < keepAliveInterval {
-			return ctx.Err()
-		}
-		err := l.commitPatch(ctx, changes)
-		changes, sentAt = changes[:0], time.Now()
-		return err
-	}
-	storedKey, storedValue, hasStored := readStored()
-	// A nil end is above every key.
-	deleteBefore := func(end []byte) (err error) {
-		for ; err == nil && hasStored && (end == nil || bytes.Compare(storedKey, end) < 0); storedKey, storedValue, hasStored = readStored() {
-			changes = changes.AppendDelete(0, storedKey)
-			err = sendIfDue()
-		}
-		return err
-	}
-	err := scanRows(sorted.Store, prefix, func(key, value []byte) error {
-		if err := deleteBefore(key); err != nil {
-			return err
-		}
-		isStored := hasStored && bytes.Equal(storedKey, key)
-		if !isStored || !bytes.Equal(storedValue, value) {
-			changes = changes.AppendSet(0, key, value)
-		}
-		if isStored {
-			storedKey, storedValue, hasStored = readStored()
-		}
-		return sendIfDue()
-	})
-	if err == nil {
-		err = deleteBefore(nil)
-	}
-	if err = cmp.Or(err, storedErr); err != nil || len(changes) == 0 {
-		return err
-	}
-	return l.commitPatch(ctx, changes)
 }

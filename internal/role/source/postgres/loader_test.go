@@ -25,7 +25,7 @@ func (c *runningConnector) connectLoader() *loader {
 func (l *loader) listKeys(t *testing.T) (keys []string, err error) {
 	firstPage := catalog.Condition{Comparisons: pageRange, Operands: [][]string{{"(0,0)", "(1,0)"}}}
 	err = l.runReader(t.Context(), func(reader *tableReader) error {
-		return reader.readRows(t.Context(), firstPage, func(key, _ []byte) error {
+		return reader.readRows(t.Context(), firstPage, func(_ uint32, key, _ []byte) error {
 			keys = append(keys, string(key))
 			return nil
 		})

@@ -75,7 +75,7 @@ func TestExecutorHasOnlyTheOwnersPrivileges(t *testing.T) {
 	f.server.Execute("ALTER TABLE prices DROP CONSTRAINT prices_pkey")
 	f.execute(l.conn, "SET enable_seqscan = off")
 	require.NoError(t, l.runReader(t.Context(), func(reader *tableReader) error {
-		return reader.readKeys(t.Context(), []string{"price:1"}, func(_, _ []byte) error { return nil })
+		return reader.readKeys(t.Context(), []string{"price:1"}, func(uint32, []byte, []byte) error { return nil })
 	}))
 	f.requireOnlyOwnPrivileges()
 }
@@ -150,7 +150,7 @@ func TestSetupGrantsReaderPrivilegesOfQuery(t *testing.T) {
 			f := newOwnerFixture(t, roles+schema+"; ALTER TABLE prices OWNER TO reviewer")
 			l, rowCount := f.startConnector("a").waitUntilFresh().connectLoader(), 0
 			require.NoError(t, l.runReader(t.Context(), func(reader *tableReader) error {
-				countRow := func(_, _ []byte) error { rowCount++; return nil }
+				countRow := func(uint32, []byte, []byte) error { rowCount++; return nil }
 				return reader.readKeys(t.Context(), []string{"price:1"}, countRow)
 			}))
 			require.Equal(t, 1, rowCount)
@@ -169,7 +169,7 @@ func TestReaderWritesNoTemporaryFile(t *testing.T) {
 	f.execute(l.conn, "SET work_mem = '64kB'; SET temp_file_limit = 0")
 	allPages, rowCount := catalog.Condition{Comparisons: pageRange, Operands: [][]string{{"(0,0)", "(1000,0)"}}}, 0
 	require.NoError(t, l.runReader(t.Context(), func(reader *tableReader) error {
-		return reader.readRows(t.Context(), allPages, func(_, _ []byte) error { rowCount++; return nil })
+		return reader.readRows(t.Context(), allPages, func(uint32, []byte, []byte) error { rowCount++; return nil })
 	}))
 	require.Equal(t, 5000, rowCount)
 }

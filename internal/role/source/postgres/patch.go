@@ -1,77 +1,225 @@
 package postgres
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"sync"
 	"time"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
-// A patch is a logical message with rows that one connector has read with SQL. It travels in the WAL, so every
-// connector applies it at the same commit. It holds the token of the table's record and a change.Batch. The Index of
-// a change is the version that the key must have, or zero if the key must not have changed since the load began.
-// Every role may emit a message and some may read the token, so a patch counts only if its transaction writes a system row.
+// A patch is a logical message with which one connector's loader changes the rows of all. It travels in the WAL, so
+// every connector applies it at the same commit. Every role may emit a message and some may read a load's ID, so a
+// patch counts only if its transaction writes a system row.
+//
+// It holds an empty string, a patchKind, the ID of the load and a compressed change.Batch. That of a record without
+// recordExtension.Mapping is of kind patchRows, and holds only the ID and the plain batch.
+type patchKind uint8
 
-func encodePatch(token string, changes change.Batch) []byte {
-	return append(codec.AppendBytes(nil, token), changes...)
+const (
+	// In patchRows, the Index of a change is the version that its key must have, or zero if the key must not have
+	// changed since the load began.
+	patchRows patchKind = iota
+	patchBacklogEnd
+	// patchCleanup has the keys of staged rows after their switch, and replaces those by plain ones.
+	patchCleanup
+	patchCleanupEnd
+	// patchRestoration has restoration.rows.
+	patchRestoration
+)
+
+const (
+	// patchBytes bounds the time for which one patch delays the commits after it.
+	patchBytes = 512 << 10
+	// maxPatchRate bounds the changes of a load, and maxPatchWALRate their WAL, in bytes per second.
+	maxPatchRate    = 96 << 20
+	maxPatchWALRate = 8 << 20
+	// maxDecodedPatchBytes exceeds patchBytes and one row.
+	maxDecodedPatchBytes = 4 * keyspace.MaxValueBytes
+)
+
+// The options are valid.
+var (
+	getPatchEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+		return encoder
+	})
+	getPatchDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecodedPatchBytes),
+			zstd.WithDecoderConcurrency(1))
+		return decoder
+	})
+)
+
+func encodePatch(table *tableState, kind patchKind, changes change.Batch) []byte {
+	if table.Mapping == "" && kind == patchRows {
+		return append(codec.AppendBytes(nil, table.getLoadID()), changes...)
+	}
+	header := codec.AppendBytes(codec.AppendUint(codec.AppendBytes(nil, ""), kind), table.getLoadID())
+	return getPatchEncoder().EncodeAll(changes, header)
+}
+
+// decodePatch returns an empty loadID for a malformed patch.
+func decodePatch(patch []byte) (kind patchKind, loadID string, changes change.Batch) {
+	reader := codec.NewDecoder(patch)
+	if loadID = reader.ReadString(); loadID != "" {
+		return patchRows, loadID, reader.ReadRemaining()
+	}
+	kind, loadID = patchKind(reader.ReadUint()), reader.ReadString()
+	changes, err := getPatchDecoder().DecodeAll(reader.ReadRemaining(), nil)
+	if err != nil || changes.Validate() != nil {
+		return kind, "", nil
+	}
+	return kind, loadID, changes
 }
 
 // applyPatch ignores a patch of an earlier load. The Store must hold every earlier commit.
 func (d *decoder) applyPatch(index freshness.CommitIndex, patch []byte) error {
-	reader := codec.NewDecoder(patch)
-	token, changes := reader.ReadString(), change.Batch(reader.ReadRemaining())
+	kind, loadID, changes := decodePatch(patch)
 	for _, table := range d.tableStates {
-		if table.Token != token {
-			continue
-		}
-		for next := range changes.All() {
-			if string(keyspace.GetTable(next.Key)) != table.name {
-				continue
-			} else if next.Kind == change.KindDelete {
-				next.Value = nil
-			}
-			isCurrent, err := d.checkPatchCondition(table, &next)
-			if err == nil && !isCurrent {
-				next.Value, isCurrent, err = d.completeRow(table, &next)
-			}
-			if err != nil {
-				return err
-			}
-			// No other patch of this load holds a row that this one deletes, so that needs no tombstone.
-			if isCurrent {
-				d.writeRow(index, nil, next.Key, next.Value)
-			}
+		switch {
+		case table.getLoadID() != loadID:
+		case kind == patchRows:
+			return d.patchRows(index, table, changes)
+		case kind == patchRestoration && table.start.IsStaging && len(changes) > 0:
+			return d.restorePreviousRows(index, table, changes)
+		case kind == patchBacklogEnd && table.hasBacklog():
+			next := table.clone()
+			next.start.Backlog = backlog{Index: table.start.Backlog.Index}
+			return d.replaceState(index, next)
+		case kind == patchCleanup && table.needsCleanup():
+			return d.unstageRows(index, table, changes)
+		case kind == patchCleanupEnd && table.needsCleanup():
+			next := table.clone()
+			next.start.Switch = 0
+			return d.replaceState(index, next)
 		}
 	}
 	return nil
 }
 
-func (d *decoder) checkPatchCondition(table *tableState, next *change.Change) (isMet bool, err error) {
-	version, err := d.GetVersion(next.Key)
-	if err != nil || next.Index != 0 {
-		return version == next.Index, err
+// visitStoredRows passes each of changes that concerns table to visit, with the stored row of its key.
+func (d *decoder) visitStoredRows(
+	table *tableState, changes change.Batch, visit func(*change.Change, tablestatus.Row) error,
+) error {
+	rowPrefix, leafPrefix := []byte(table.name+":"), []byte(formatLeafIndexPrefix(table.name))
+	for next := range changes.All() {
+		if !bytes.HasPrefix(next.Key, rowPrefix) && !bytes.HasPrefix(next.Key, leafPrefix) {
+			continue
+		}
+		stored, err := readStoredRow(d.Store, next.Key)
+		if err == nil {
+			err = visit(&next, stored)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if version == 0 {
-		version, err = d.GetVersion(formatPrivateKey(tombstoneKeyPrefix, next.Key))
-	}
-	return table.isLoading() && version <= table.start.Load, err
+	return nil
 }
 
-// commitPatch paces a load by maxPatchRate, and by this connector's stream, which may be one patch behind.
-func (l *loader) commitPatch(ctx context.Context, changes change.Batch) error {
+func (d *decoder) patchRows(index freshness.CommitIndex, table *tableState, changes change.Batch) error {
+	return d.visitStoredRows(table, changes, func(next *change.Change, stored tablestatus.Row) error {
+		if next.Kind == change.KindDelete {
+			next.Value = nil
+		}
+		isCurrent, err := d.checkPatchCondition(table, next, stored.Version)
+		if err == nil && !isCurrent {
+			next.Value, isCurrent, err = d.completeRow(table, next)
+		}
+		// No other patch of this load holds a row that this one deletes, so that needs no tombstone.
+		if isCurrent && err == nil {
+			d.replaceRow(index, table, next.Key, stored, next.Value)
+		}
+		return err
+	})
+}
+
+func (d *decoder) checkPatchCondition(
+	table *tableState, next *change.Change, version freshness.CommitIndex,
+) (isMet bool, err error) {
+	if next.Index != 0 {
+		return version == next.Index, nil
+	}
+	if version == 0 && !table.stagesKey(next.Key) {
+		version, err = d.GetVersion(formatTombstoneKey(table.name, next.Key))
+	}
+	return table.isLoading() && version <= table.getLoadIndex(), err
+}
+
+func (d *decoder) unstageRows(index freshness.CommitIndex, table *tableState, keys change.Batch) error {
+	status := table.describeRows()
+	return d.visitStoredRows(table, keys, func(next *change.Change, stored tablestatus.Row) error {
+		if tablestatus.IsStaged(stored.Value) {
+			d.replaceRow(index, table, next.Key, stored, status.ResolveRow(stored).Value)
+		}
+		return nil
+	})
+}
+
+// patchWriter divides changes into the patches of one kind.
+type patchWriter struct {
+	*loader
+	kind    patchKind
+	changes change.Batch
+	sentAt  time.Time
+}
+
+func (l *loader) newPatchWriter(kind patchKind) *patchWriter {
+	return &patchWriter{loader: l, kind: kind, sentAt: time.Now()}
+}
+
+// addRow deletes key if value is nil.
+func (w *patchWriter) addRow(ctx context.Context, key, value []byte) error {
+	// A receiver computes the slot, which would not compress.
+	next := change.Change{Key: key, Value: value}
+	if value == nil {
+		next.Kind = change.KindDelete
+	}
+	w.changes = w.changes.Append(next)
+	return w.sendIfDue(ctx)
+}
+
+// sendIfDue also keeps the connection from being idle.
+func (w *patchWriter) sendIfDue(ctx context.Context) error {
+	if len(w.changes)+w.impliedBytes < patchBytes && time.Since(w.sentAt) < keepAliveInterval {
+		return nil
+	}
+	err := w.commitPatch(ctx, w.kind, w.changes)
+	w.changes, w.sentAt = w.changes[:0], time.Now()
+	return err
+}
+
+func (w *patchWriter) flushRows(ctx context.Context) error {
+	if len(w.changes) == 0 {
+		return nil
+	}
+	return w.commitPatch(ctx, w.kind, w.changes)
+}
+
+// commitPatch paces a load by its rates, and by this connector's stream, which may be one patch behind.
+func (l *loader) commitPatch(ctx context.Context, kind patchKind, changes change.Batch) error {
+	patch := encodePatch(l.table, kind, changes)
 	watch.Sleep(ctx, time.Until(l.nextPatchAt))
-	l.nextPatchAt = time.Now().Add(time.Duration(len(changes)) * time.Second / maxPatchRate)
+	duration := max(time.Duration(len(changes)+l.impliedBytes)*time.Second/maxPatchRate,
+		time.Duration(len(patch))*time.Second/maxPatchWALRate)
+	l.nextPatchAt, l.impliedBytes = time.Now().Add(duration), 0
 	previous := freshness.CommitIndex(l.offset + uint64(l.lastPatchLSN))
 	sql := "WITH written AS (INSERT INTO " + l.schema + ".system_rows VALUES ($3, '') ON CONFLICT (name) DO UPDATE SET value = '' RETURNING name)" +
 		" SELECT pg_logical_emit_message(true, $1::text, $2::bytea) FROM written"
-	if err := l.conn.QueryRow(ctx, sql, l.name, encodePatch(l.table.Token, changes), catalog.PatchRowPrefix+l.table.name).Scan(&l.lastPatchLSN); err != nil {
-		return err
+	err := l.conn.QueryRow(ctx, sql, l.name, patch, catalog.PatchRowPrefix+l.table.name).Scan(&l.lastPatchLSN)
+	if err == nil {
+		l.GetTracker().WaitForPosition(ctx, previous)
 	}
-	l.GetTracker().WaitForPosition(ctx, previous)
-	return ctx.Err()
+	return cmp.Or(err, ctx.Err())
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -15,12 +14,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
-
-// emptyLeavesSQL waits only briefly for a lock, because no heartbeat is sent meanwhile.
-const emptyLeavesSQL = `SELECT coalesce(bool_and(pg_relation_size(id) IS NOT DISTINCT FROM 0), false)
-	FROM set_config('lock_timeout', '100ms', true), unnest($1::oid[]) AS id`
 
 // maxLabelPageCount bounds the time of catalog.RenamedLabelsSQL, during which no heartbeat is sent.
 const maxLabelPageCount = 512
@@ -34,6 +30,16 @@ type agreement struct {
 	// cfg is the configuration in settingsRow.
 	cfg         *config.Config
 	settingsRow []byte
+	// isExtended says that the records may have every field of recordExtension.
+	isExtended bool
+}
+
+// findShape returns the shape of table in inspected, or else its problem, which is "" if it has no mapping.
+func (a *agreement) findShape(inspected *catalog.Catalog, table string) (*catalog.Shape, string) {
+	if suspension := inspected.Details[table].Suspension; suspension != "" && !a.isExtended {
+		return nil, suspension
+	}
+	return inspected.Shapes[table], inspected.Problems[table]
 }
 
 // matchesCatalog reports whether the records describe inspected. Otherwise another connector may have seen a change that no
@@ -41,9 +47,10 @@ type agreement struct {
 func (a *agreement) matchesCatalog(inspected *catalog.Catalog) bool {
 	for table, stored := range a.records {
 		// Strings and numbers always encode.
+		shape, problem := a.findShape(inspected, table)
 		actual, _ := json.Marshal(stored.Shape)
-		expected, _ := json.Marshal(inspected.Shapes[table])
-		if problem := inspected.Problems[table]; !bytes.Equal(actual, expected) || problem != "" && problem != stored.Cause {
+		expected, _ := json.Marshal(shape)
+		if !bytes.Equal(actual, expected) || problem != "" && problem != stored.Cause {
 			return false
 		}
 	}
@@ -71,8 +78,8 @@ type reconciler struct {
 }
 
 // needsReconciling reports whether the agreement is outdated at version, or has a load that reloadCauses ends.
-func (r *reconciler) needsReconciling(version *catalog.Version, reloadCauses map[string]string) bool {
-	if r.agreed == nil || !r.agreed.catalog.Version.HasSameRows(version) {
+func (r *reconciler) needsReconciling(seen *catalog.Version, reloadCauses map[string]string) bool {
+	if r.agreed == nil || !r.agreed.catalog.Version.HasSameRows(seen) || r.mayExtendRecords() && !r.agreed.isExtended {
 		return true
 	}
 	for _, known := range r.agreed.records {
@@ -81,6 +88,10 @@ func (r *reconciler) needsReconciling(version *catalog.Version, reloadCauses map
 		}
 	}
 	return false
+}
+
+func (r *reconciler) mayExtendRecords() bool {
+	return r.env.Endpoint.ClusterVersion.IsActive(version.Partitions)
 }
 
 // reconcileRecords sets r.agreed. reloadCauses holds, by token, the loads that must be replaced in any case.
@@ -146,7 +157,7 @@ func (r *reconciler) readRecords(ctx context.Context) (*agreement, error) {
 
 // queueSystemRows makes batch begin a transaction, and fill all fields of the result but its catalog.
 func (r *reconciler) queueSystemRows(batch *pgx.Batch) *agreement {
-	next := &agreement{records: map[string]*record{}}
+	next := &agreement{records: map[string]*record{}, isExtended: r.mayExtendRecords()}
 	batch.Queue(catalog.BeginSQL)
 	batch.Queue("SELECT name, value FROM " + r.schema + ".system_rows").Query(func(rows pgx.Rows) error { return r.readSystemRows(rows, next) })
 	return next
@@ -159,6 +170,8 @@ func (r *reconciler) readSystemRows(rows pgx.Rows, next *agreement) error {
 	_, err := pgx.ForEachRow(rows, []any{&name, &value}, func() (err error) {
 		if table, isRecord := strings.CutPrefix(name, recordPrefix); isRecord {
 			next.records[table], err = decodeRecord(value)
+			// Another connector can have learned of the cluster version first.
+			next.isExtended = next.isExtended || err == nil && next.records[table].Mapping != ""
 		} else if name == settingsRowName {
 			next.settingsRow = value
 		}
@@ -251,45 +264,6 @@ func (a *agreement) listBlockedViews() []string {
 	maps.Copy(isBlocked, a.catalog.IsViewBlocked)
 	maps.DeleteFunc(isBlocked, func(_ string, isKept bool) bool { return !isKept })
 	return slices.Sorted(maps.Keys(isBlocked))
-}
-
-// planRecord keeps the token of table unless its rows must be loaded again, for cause or because of DDL.
-func (r *reconciler) planRecord(ctx context.Context, a *agreement, table, cause string) (record, error) {
-	previous, shape, problem := a.records[table], a.catalog.Shapes[table], a.catalog.Problems[table]
-	restarted := record{Token: rand.Text(), Shape: shape, IsLoaded: r.isForSnapshot, MaxTransactionSize: a.cfg.Postgres.MaxTransactionSize}
-	switch {
-	case shape == nil:
-		restarted.Cause, restarted.IsUnmapped = cmp.Or(problem, "it has no mapping"), problem == ""
-		if previous != nil && previous.Shape == nil && previous.Cause == restarted.Cause {
-			return *previous, nil
-		}
-	case previous == nil || previous.IsUnmapped || r.isForSnapshot:
-		restarted.Cause = "its mapping is new"
-	case previous.Shape == nil:
-		restarted.Cause = "this problem has ended: " + previous.Cause
-	default:
-		restarted.Cause = cmp.Or(previous.Shape.FindReloadCause(shape), cause)
-	}
-	if restarted.Cause == "" && previous.UnconfirmedLeaves != nil {
-		var areEmpty bool
-		err := r.query(ctx, emptyLeavesSQL, []any{previous.UnconfirmedLeaves}, &areEmpty)
-		if err != nil && !isStatementError(err) {
-			return record{}, err
-		} else if !areEmpty {
-			restarted.Cause = "table " + shape.From + " has a new partition with rows"
-		}
-	}
-	if restarted.Cause != "" {
-		return restarted, nil
-	}
-	amended := *previous
-	amended.Shape, amended.MaxTransactionSize, amended.UnconfirmedLeaves = shape, restarted.MaxTransactionSize, nil
-	for oid := range shape.Leaves {
-		if _, isKnown := previous.Shape.Leaves[oid]; !isKnown {
-			amended.UnconfirmedLeaves = append(amended.UnconfirmedLeaves, oid)
-		}
-	}
-	return amended, nil
 }
 
 // isStatementError reports whether the server has refused a statement, and kept the connection.

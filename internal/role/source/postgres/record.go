@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"reflect"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -13,8 +14,10 @@ import (
 
 const (
 	// recordPrefix and the name of a base table name the system row of its record.
-	recordPrefix        = "table:"
-	recordFormatVersion = 3
+	recordPrefix = "table:"
+	// recordFormatVersion adds recordExtension. A record without one has initialRecordFormatVersion.
+	recordFormatVersion        = 4
+	initialRecordFormatVersion = 3
 	// minRecordFormatVersion is the earliest whose shape is usable. It only lacks later fields.
 	minRecordFormatVersion = 2
 )
@@ -37,8 +40,29 @@ type record struct {
 	MaxTransactionSize int64
 	// BlockedViews holds the fingerprints of the views that must not be served, in ascending order. All records of one commit have the same.
 	BlockedViews []string `json:",omitempty"`
+	recordExtension
 
 	encoded []byte
+}
+
+// recordExtension holds the fields that a connector of version.Initial cannot follow.
+type recordExtension struct {
+	// HasLeafIndex says that each row has a key from appendLeafKey, and TakesNewColumns that a row has each column
+	// which the stream sends. Both change only with Token.
+	HasLeafIndex    bool `json:",omitempty"`
+	TakesNewColumns bool `json:",omitempty"`
+	// Mapping identifies the table's entry in the configuration. It and the later fields need version.Partitions.
+	Mapping string `json:",omitempty"`
+	// IsStaged says that the rows from before this load or problem stay readable until a load has replaced them all.
+	IsStaged bool `json:",omitempty"`
+	// Revision grows with each record of one Token that follows a time in which the rows were not the source's state.
+	Revision uint64 `json:",omitempty"`
+	// These are from catalog.TableDetails.
+	AttributeCount int      `json:",omitempty"`
+	DefaultLeaves  []uint32 `json:",omitempty"`
+	Suspension     string   `json:",omitempty"`
+	// AddedMembers holds the tablestatus.AddedField.Member of each column that was last added without a load.
+	AddedMembers []string `json:",omitempty"`
 }
 
 // decodeRecord returns a record without a shape for format version 1, and for a damaged one. That of an earlier release
@@ -56,7 +80,9 @@ func decodeRecord(encoded []byte) (*record, error) {
 
 // finishRecord sets the fields of r that derive from the others.
 func finishRecord(r record) *record {
-	r.FormatVersion = recordFormatVersion
+	if r.FormatVersion = recordFormatVersion; reflect.ValueOf(r.recordExtension).IsZero() {
+		r.FormatVersion = initialRecordFormatVersion
+	}
 	// Strings and numbers always encode.
 	r.encoded, _ = json.Marshal(r)
 	return &r
@@ -98,17 +124,20 @@ func (r *record) getBlockedViews() []string {
 	return r.BlockedViews
 }
 
-// describeRefusal returns the cause in the table's status row. It accepts a nil r.
+// describeRefusal returns the cause in the table's status row.
 func (r *record) describeRefusal() string {
 	switch {
-	case r == nil:
-		return "it is not loaded"
 	case r.Shape == nil:
 		return r.Cause
 	case !r.IsLoaded:
 		return "it is being loaded, because " + r.Cause
 	}
-	return ""
+	return r.Suspension
+}
+
+// keepsRows reports whether the table's rows are of mapping, and were complete at some index. It accepts a nil r.
+func (r *record) keepsRows(mapping string) bool {
+	return r != nil && mapping != "" && r.Mapping == mapping && (r.IsStaged || r.IsLoaded && r.Shape != nil)
 }
 
 // queueRecordSwap makes batch replace the record previous, which may be nil, or fail with errRecordConflict.

@@ -201,7 +201,8 @@ func TestForgedPatchIsIgnored(t *testing.T) {
 	_, versions := c.listRows()
 	changes := change.Batch(nil).AppendDelete(versions["price:{s1}:a"], []byte("price:{s1}:a"))
 	const emitSQL, writeSQL = `SELECT pg_logical_emit_message(true, 'freshpath', '\x%x'::bytea)`, "; INSERT INTO freshpath.system_rows VALUES (gen_random_uuid(), '')"
-	f.server.Execute(fmt.Sprintf(emitSQL, encodePatch("", changes))+writeSQL, fmt.Sprintf(emitSQL, encodePatch(c.tables.Load()["price"].Token, changes)))
+	f.server.Execute(fmt.Sprintf(emitSQL, encodePatch(&tableState{record: &record{}}, patchRows, changes))+writeSQL,
+		fmt.Sprintf(emitSQL, encodePatch(c.tables.Load()["price"], patchRows, changes)))
 	c.requireRows("price:{s1}:a", `{"cents":100}`)
 }
 

@@ -31,8 +31,14 @@ type binding struct {
 	table *tableState
 	// startIndex is that of the first change that counts. A connector that received an earlier one while its
 	// transaction ran did not have the record yet, so all leave it to the load.
-	startIndex   freshness.CommitIndex
+	startIndex freshness.CommitIndex
+	// endIndex is that of the record which has removed the leaf, or freshness.MaxCommitIndex.
+	endIndex freshness.CommitIndex
+	// format is that of the table's shape, and then of each column that was added to the relation since.
+	format       *catalog.RowFormat
 	tupleIndexes []int
+	// lateColumns are those of format whose type the stream does not describe.
+	lateColumns []lateColumn
 	// problem says why the tuples do not fit the shape, and newFacts are what they show beyond it.
 	problem  string
 	newFacts []catalog.Fact
@@ -41,6 +47,14 @@ type binding struct {
 	hasWideIdentity bool
 	row             []catalog.Field
 	key, oldKey     []byte
+	leafKey         []byte
+}
+
+// lateColumn is a column that only a record can convert, unless it is NULL. A connector that received a change before
+// startIndex while its transaction ran did not have that record yet, so all leave the change to a load.
+type lateColumn struct {
+	columnIndex int
+	startIndex  freshness.CommitIndex
 }
 
 func (d *decoder) listBindings(r *relation) []*binding {
@@ -51,14 +65,22 @@ func (d *decoder) listBindings(r *relation) []*binding {
 	for _, table := range append(slices.Collect(maps.Values(d.tableStates)), d.systemTable) {
 		if table.Shape.HasLeaf(r.RelationID) {
 			r.bindings = append(r.bindings, r.bindTable(table, d.encoding))
+		} else if endIndex := table.start.RemovedLeaves[r.RelationID]; endIndex != 0 {
+			r.bindings = append(r.bindings, &binding{table: table, startIndex: r.findStartIndex(table),
+				endIndex: endIndex})
 		}
 	}
 	return r.bindings
 }
 
+func (r *relation) findStartIndex(table *tableState) freshness.CommitIndex {
+	return max(table.start.Load, table.start.Leaves[r.RelationID])
+}
+
 func (r *relation) bindTable(table *tableState, encoding textEncoding) *binding {
 	shape := table.Shape
-	b := &binding{table: table, startIndex: max(table.start.Load, table.start.Leaves[r.RelationID]), row: make([]catalog.Field, len(shape.Columns))}
+	b := &binding{table: table, startIndex: r.findStartIndex(table), endIndex: freshness.MaxCommitIndex,
+		format: &shape.RowFormat}
 	var keyPositions []int
 	for columnIndex, column := range shape.Columns {
 		position := slices.IndexFunc(r.Columns, func(sent *pglogrepl.RelationMessageColumn) bool {
@@ -73,6 +95,10 @@ func (r *relation) bindTable(table *tableState, encoding textEncoding) *binding 
 		}
 		b.tupleIndexes, b.newFacts = append(b.tupleIndexes, position), append(b.newFacts, catalog.NewPositionFact(r.RelationID, column.Name, position))
 	}
+	if table.TakesNewColumns {
+		r.bindNewColumns(b, encoding)
+	}
+	b.row = make([]catalog.Field, len(b.format.Columns))
 	for position, sent := range r.Columns {
 		if isKey, isIdentity := slices.Contains(keyPositions, position), sent.Flags&identityColumnFlag != 0; isKey && !isIdentity {
 			b.problem = fmt.Sprintf("the replica identity of table %s omitted a key column", shape.From)
@@ -82,6 +108,23 @@ func (r *relation) bindTable(table *tableState, encoding textEncoding) *binding 
 	}
 	b.newFacts = slices.DeleteFunc(b.newFacts, shape.HasFact)
 	return b
+}
+
+// bindNewColumns makes the rows between an ADD COLUMN and its record have that column, as later ones do.
+func (r *relation) bindNewColumns(b *binding, encoding textEncoding) {
+	for position, sent := range r.Columns {
+		column, isComplete := catalog.NewStreamedColumn(string(encoding.decodeText([]byte(sent.Name))), sent.DataType)
+		late := lateColumn{columnIndex: slices.Index(b.tupleIndexes, position),
+			startIndex: b.table.start.Columns[column.Name]}
+		if late.columnIndex < 0 {
+			late = lateColumn{columnIndex: len(b.tupleIndexes), startIndex: freshness.MaxCommitIndex}
+			b.format, b.tupleIndexes = b.format.AddColumn(column), append(b.tupleIndexes, position)
+			b.newFacts = append(b.newFacts, catalog.NewColumnFact(r.RelationID, &column, position))
+		}
+		if !isComplete && late.startIndex != 0 {
+			b.lateColumns = append(b.lateColumns, late)
+		}
+	}
 }
 
 // readTuple sets b.row and b.key. oldTuple, which may be empty, supplies the unchanged TOAST values that
@@ -102,7 +145,10 @@ func (b *binding) readTuple(tuple, oldTuple []catalog.Field, encoding textEncodi
 
 // logChange adds an insert, an update or a delete to log. An update has an oldTuple only if the replica
 // identity is FULL, or its columns have changed or are TOAST values.
-func (b *binding) logChange(log *changeLog, sequence int, oldTuple, newTuple []catalog.Field, encoding textEncoding) error {
+func (b *binding) logChange(
+	log *changeLog, index freshness.CommitIndex, sequence int, message *rowMessage, encoding textEncoding,
+) error {
+	oldTuple, newTuple := message.oldTuple, message.newTuple
 	if b.problem != "" {
 		return errors.New(b.problem)
 	}
@@ -122,18 +168,43 @@ func (b *binding) logChange(log *changeLog, sequence int, oldTuple, newTuple []c
 		if err != nil {
 			return err
 		}
-		b.table.Shape.VisitLabels(b.row, log.noteFact)
-		switch {
-		case isComplete:
-			log.appendEntry(sequence, b.key, b.table.Shape.EncodeValue(b.key, b.row, nil), nil)
-		case len(oldTuple) > 0:
-			log.appendEntry(sequence, b.key, nil, log.newPartialRow(b.oldKey, b.row))
-		default:
-			log.appendEntry(sequence, b.key, nil, log.newPartialRow(b.key, b.row))
+		for _, late := range b.lateColumns {
+			if field := b.row[late.columnIndex]; index < late.startIndex && (field.Text != nil || field.IsUnchanged) {
+				return fmt.Errorf("column %q of table %s has no built-in type, and was written as it was added",
+					b.format.Columns[late.columnIndex].Name, b.format.From)
+			}
+		}
+		b.format.VisitLabels(b.row, log.noteFact)
+		if isComplete {
+			log.appendEntry(sequence, b.key, b.format.EncodeValue(b.key, b.row, nil), nil)
+		} else {
+			log.appendEntry(sequence, b.key, nil, b.newPartialRow(log))
 		}
 	}
-	if len(oldTuple) > 0 && (len(newTuple) == 0 || !bytes.Equal(b.oldKey, b.key)) {
+	keepsKey := len(newTuple) > 0 && bytes.Equal(b.oldKey, b.key)
+	if len(oldTuple) > 0 && !keepsKey {
 		log.appendEntry(sequence, b.oldKey, nil, nil)
+		b.logLeafKey(log, sequence, message.relationID, b.oldKey, nil)
+	}
+	if message.isInsert || len(oldTuple) > 0 && len(newTuple) > 0 && !keepsKey {
+		b.logLeafKey(log, sequence, message.relationID, b.key, []byte{})
 	}
 	return nil
+}
+
+func (b *binding) newPartialRow(log *changeLog) *partialRow {
+	sourceKey := b.oldKey
+	if len(sourceKey) == 0 {
+		sourceKey = b.key
+	}
+	partial := log.newPartialRow(sourceKey, b.row)
+	partial.formatIndex = log.addFormat(b.format)
+	return partial
+}
+
+func (b *binding) logLeafKey(log *changeLog, sequence int, leafOID uint32, key, value []byte) {
+	if b.table.HasLeafIndex {
+		b.leafKey = appendLeafKey(b.leafKey[:0], b.table.name, leafOID, key)
+		log.appendEntry(sequence, b.leafKey, value, nil)
+	}
 }

@@ -48,12 +48,12 @@ func (l *loader) repairRows(ctx context.Context) error {
 	var patch change.Batch
 	for next := range changes.All() {
 		if err == nil && len(patch) >= patchBytes {
-			err, patch = l.commitPatch(ctx, patch), patch[:0]
+			err, patch = l.commitPatch(ctx, patchRows, patch), patch[:0]
 		}
 		patch = patch.Append(next)
 	}
 	if err == nil && len(patch) > 0 {
-		err = l.commitPatch(ctx, patch)
+		err = l.commitPatch(ctx, patchRows, patch)
 	}
 	return cmp.Or(err, rowErr)
 }
@@ -62,7 +62,7 @@ func (l *loader) repairRows(ctx context.Context) error {
 func (l *loader) appendIncompleteRows(ctx context.Context, reader *tableReader, changes change.Batch, keys []string) (change.Batch, error) {
 	versions := map[string]freshness.CommitIndex{}
 	for _, key := range keys {
-		if stored, version, err := l.Get([]byte(key)); err != nil {
+		if stored, version, err := readNextValue(l.Store, []byte(key)); err != nil {
 			return nil, err
 		} else if bytes.Equal(stored, catalog.IncompleteValue) {
 			versions[key] = version
@@ -71,7 +71,7 @@ func (l *loader) appendIncompleteRows(ctx context.Context, reader *tableReader, 
 	if len(versions) == 0 {
 		return changes, nil
 	}
-	err := reader.readKeys(ctx, slices.Collect(maps.Keys(versions)), func(key, value []byte) error {
+	err := reader.readKeys(ctx, slices.Collect(maps.Keys(versions)), func(_ uint32, key, value []byte) error {
 		switch version, isRequested := versions[string(key)]; {
 		case !isRequested || len(changes) >= keyspace.MaxValueBytes:
 		case value == nil:

@@ -15,6 +15,7 @@ import (
 type rowMessage struct {
 	// xid is zero outside a block.
 	xid, relationID uint32
+	isInsert        bool
 	// A tuple is empty if the message lacks it. Its fields alias the message.
 	oldTuple, newTuple []catalog.Field
 }
@@ -30,7 +31,7 @@ func (m *rowMessage) decode(data []byte, isInBlock bool) error {
 	if isInBlock {
 		m.xid = reader.readUint(4)
 	}
-	m.relationID = reader.readUint(4)
+	m.relationID, m.isInsert = reader.readUint(4), kind == pglogrepl.MessageTypeInsert
 	if kind == pglogrepl.MessageTypeDelete || kind == pglogrepl.MessageTypeUpdate && !bytes.HasPrefix(reader.remaining, []byte{pglogrepl.UpdateMessageTupleTypeNew}) {
 		m.oldTuple = reader.appendTuple(m.oldTuple, pglogrepl.UpdateMessageTupleTypeKey, pglogrepl.UpdateMessageTupleTypeOld)
 	}

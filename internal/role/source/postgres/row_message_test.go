@@ -54,11 +54,12 @@ func FuzzRowMessage(f *testing.F) {
 		require.NoError(t, err)
 		switch message := parsed.(type) {
 		case *pglogrepl.InsertMessageV2:
-			expected = rowMessage{message.Xid, message.RelationID, nil, convertTuple(message.Tuple)}
+			expected = rowMessage{message.Xid, message.RelationID, true, nil, convertTuple(message.Tuple)}
 		case *pglogrepl.UpdateMessageV2:
-			expected = rowMessage{message.Xid, message.RelationID, convertTuple(message.OldTuple), convertTuple(message.NewTuple)}
+			expected = rowMessage{message.Xid, message.RelationID, false, convertTuple(message.OldTuple),
+				convertTuple(message.NewTuple)}
 		case *pglogrepl.DeleteMessageV2:
-			expected = rowMessage{message.Xid, message.RelationID, convertTuple(message.OldTuple), nil}
+			expected = rowMessage{message.Xid, message.RelationID, false, convertTuple(message.OldTuple), nil}
 		}
 		require.Equal(t, expected, actual)
 	})

@@ -83,6 +83,8 @@ type session struct {
 	known          []*checkpoint
 	peerCalls      peerCalls
 	streamingSince time.Time
+	// restorations holds the content of a patchRestoration, by load ID, until a loader sends it.
+	restorations sync.Map
 }
 
 func (s *session) close() {

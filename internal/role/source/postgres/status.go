@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,9 +44,9 @@ func (c *Connector) listTableStatuses() (statuses []tableStatus) {
 			continue
 		case table.Shape == nil:
 			status.State, status.Cause = stateBlocked, table.Cause
-		case !table.IsLoaded:
-			status.State, status.Cause = stateLoading, table.Cause
-			if delayCause, isKnown := c.loadDelayCauses.Load(table.Token); isKnown {
+		case table.isLoading() || table.Suspension != "":
+			status.State, status.Cause = stateLoading, cmp.Or(table.start.Backlog.Cause, table.Suspension, table.Cause)
+			if delayCause, isKnown := c.loadDelayCauses.Load(table.getLoadID()); isKnown {
 				status.Cause += "; " + delayCause.(string)
 			}
 		}

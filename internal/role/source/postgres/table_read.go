@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
@@ -19,6 +21,9 @@ import (
 
 // chunkPageCount bounds the pages that one statement of a load reads, and so the time for which it blocks DDL.
 const chunkPageCount = 2048
+
+// maxReaderCount bounds the connections that read one table, and so the server's cores that a load takes.
+const maxReaderCount = 4
 
 // writersSQL selects the transactions that may have changed rows of the leaves $1, and are in $2 unless that is NULL.
 const writersSQL = `SELECT coalesce(array_agg(DISTINCT virtualtransaction), '{}'), coalesce(string_agg(DISTINCT pid::text, ', '), 'none') FROM pg_locks
@@ -96,7 +101,7 @@ func (r *tableReader) lockTable(ctx context.Context) error {
 }
 
 // readRows passes the key and the value of each row that meets condition to visit. A nil value is an absent key.
-func (r *tableReader) readRows(ctx context.Context, condition catalog.Condition, visit func(key, value []byte) error) error {
+func (r *tableReader) readRows(ctx context.Context, condition catalog.Condition, visit rowVisitor) error {
 	return r.runAndRollBack(ctx, func() error {
 		if err := r.lockTable(ctx); err != nil {
 			return err
@@ -118,11 +123,12 @@ func (r *tableReader) readRows(ctx context.Context, condition catalog.Condition,
 }
 
 // visitRows omits the rows of a partition that the shape lacks, which a later record covers.
-func (r *tableReader) visitRows(result *pgconn.ResultReader, visit func(key, value []byte) error) (err error) {
+func (r *tableReader) visitRows(result *pgconn.ResultReader, visit rowVisitor) (err error) {
 	var key []byte
 	row := make([]catalog.Field, len(r.shape.Columns))
 	for err = r.checkColumns(result.FieldDescriptions()); err == nil && result.NextRow(); {
-		if leafOID, _ := strconv.ParseUint(string(result.Values()[len(row)]), 10, 32); !r.shape.HasLeaf(uint32(leafOID)) {
+		leafOID, _ := strconv.ParseUint(string(result.Values()[len(row)]), 10, 32)
+		if !r.shape.HasLeaf(uint32(leafOID)) {
 			continue
 		}
 		for i := range row {
@@ -131,7 +137,7 @@ func (r *tableReader) visitRows(result *pgconn.ResultReader, visit func(key, val
 		if key, err = r.shape.AppendKey(key[:0], row); err != nil {
 			err = fmt.Errorf("%w: %w", errUnreadable, err)
 		} else if err = r.checkLabels(row); err == nil {
-			err = visit(key, r.shape.EncodeValue(key, row, nil))
+			err = visit(uint32(leafOID), key, r.shape.EncodeValue(key, row, nil))
 		}
 	}
 	_, closeErr := result.Close()
@@ -188,21 +194,54 @@ func (r *tableReader) readFiles(ctx context.Context) (pageCounts []int, files []
 	return pageCounts, files, hasMoved, err
 }
 
-// readInChunks reads ranges of pages. Outside a snapshot, a row can move between them only through a change that the
-// stream carries, or through a rewrite.
-func (r *tableReader) readInChunks(ctx context.Context, sorted *sorter) error {
-	pageCounts, files, _, err := r.readFiles(ctx)
-	for page := 0; err == nil; {
+// helperRunner calls read with a further reader of the same table, unless it cannot open one.
+type helperRunner func(ctx context.Context, read readFunction) error
+
+type readFunction func(context.Context, *tableReader) error
+
+// listChunks returns the conditions that cover leaves with pageCounts, which are in ascending order.
+func listChunks(pageCounts []int) chan catalog.Condition {
+	var chunks []catalog.Condition
+	for page := 0; len(pageCounts) > 0 && page < pageCounts[len(pageCounts)-1]; {
 		// Only the leaves with more pages take part.
 		endedCount, _ := slices.BinarySearch(pageCounts, page+1)
-		if endedCount == len(pageCounts) {
-			break
-		}
 		end := page + max(1, chunkPageCount/(len(pageCounts)-endedCount))
 		bounds := [][]string{{fmt.Sprintf("(%d,0)", page), fmt.Sprintf("(%d,0)", end)}}
-		err, page = r.readRows(ctx, catalog.Condition{Comparisons: pageRange, Operands: bounds}, sorted.addRow), end
+		chunks, page = append(chunks, catalog.Condition{Comparisons: pageRange, Operands: bounds}), end
 	}
+	queue := make(chan catalog.Condition, len(chunks))
+	for _, chunk := range chunks {
+		queue <- chunk
+	}
+	close(queue)
+	return queue
+}
+
+// readChunks empties chunks even after an error, so that the other readers end too.
+func (r *tableReader) readChunks(ctx context.Context, chunks <-chan catalog.Condition, sink *tableSink) (err error) {
+	visit, writer := sink.newVisitor()
+	for chunk := range chunks {
+		if err == nil {
+			err = r.readRows(ctx, chunk, visit)
+		}
+	}
+	return cmp.Or(err, writer.flushRows())
+}
+
+// readInChunks reads ranges of pages, on several connections. Outside a snapshot, a row can move between them only
+// through a change that the stream carries, or through a rewrite.
+func (r *tableReader) readInChunks(ctx context.Context, sink *tableSink, runHelper helperRunner) error {
+	pageCounts, files, _, err := r.readFiles(ctx)
 	if err != nil {
+		return err
+	}
+	chunks := listChunks(pageCounts)
+	read := func(ctx context.Context, reader *tableReader) error { return reader.readChunks(ctx, chunks, sink) }
+	var helpers errgroup.Group
+	for range min(len(chunks), maxReaderCount, runtime.GOMAXPROCS(0)) - 1 {
+		helpers.Go(func() error { return runHelper(ctx, read) })
+	}
+	if err := cmp.Or(read(ctx, r), helpers.Wait()); err != nil {
 		return err
 	}
 	_, filesAfter, hasMoved, err := r.readFiles(ctx)
@@ -215,7 +254,7 @@ func (r *tableReader) readInChunks(ctx context.Context, sorted *sorter) error {
 // waitForWriters returns once the transactions that wrote to the table before the load began have ended. Their earlier
 // changes reach the Store only through the load. No other transaction matters.
 func (l *loader) waitForWriters(ctx context.Context) error {
-	defer l.loadDelayCauses.Delete(l.table.Token)
+	defer l.loadDelayCauses.Delete(l.table.getLoadID())
 	var writers []string
 	for {
 		var processIDs string
@@ -223,7 +262,8 @@ func (l *loader) waitForWriters(ctx context.Context) error {
 		if err != nil || len(writers) == 0 {
 			return err
 		}
-		l.loadDelayCauses.Store(l.table.Token, "it waits for open transactions that have written to the table, with pid "+processIDs)
+		l.loadDelayCauses.Store(l.table.getLoadID(),
+			"it waits for open transactions that have written to the table, with pid "+processIDs)
 		watch.Sleep(ctx, loadPollInterval/4)
 	}
 }
@@ -249,7 +289,7 @@ func (l *loader) runReader(ctx context.Context, read func(*tableReader) error) e
 
 // readKeys is readRows for the rows of keys. It searches the unique index, since other key columns may have no equality
 // operator, so it can visit other keys too.
-func (r *tableReader) readKeys(ctx context.Context, keys []string, visit func(key, value []byte) error) error {
+func (r *tableReader) readKeys(ctx context.Context, keys []string, visit rowVisitor) error {
 	condition := catalog.Condition{Operands: make([][]string, len(keys))}
 	for partIndex, columnIndex := range r.shape.KeyIndexes {
 		column := r.shape.Columns[columnIndex]

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/store/storage"
 )
 
@@ -25,8 +27,17 @@ const (
 )
 
 func formatPrivateKey(prefix string, key []byte) []byte {
+	return formatHashedKey(prefix, string(keyspace.GetTable(key)), key)
+}
+
+// formatTombstoneKey takes the key of a row of table, or of its entry in the leaf index.
+func formatTombstoneKey(table string, key []byte) []byte {
+	return formatHashedKey(tombstoneKeyPrefix, table, key)
+}
+
+func formatHashedKey(prefix, table string, key []byte) []byte {
 	hash := sha256.Sum256(key)
-	return slices.Concat([]byte(prefix), keyspace.GetTable(key), []byte{':'}, hash[:16])
+	return append([]byte(prefix+table+":"), hash[:16]...)
 }
 
 // tableState is a record as of one commit of the stream. It is immutable.
@@ -34,31 +45,93 @@ type tableState struct {
 	name string
 	*record
 	start startIndexes
+	// backlogLog holds the changes of start.Backlog, if this session has decoded them, until a loader takes them.
+	backlogLog chan *changeLog
 }
 
-// startIndexes are those of the records that began the load and that added each later leaf. They are zero
-// for what a snapshot of all tables has loaded.
+// startIndexes is what the stream adds to a record. The indexes are zero for what a snapshot of all tables has loaded.
 type startIndexes struct {
-	Load   freshness.CommitIndex
-	Leaves map[uint32]freshness.CommitIndex
+	// Load is the index of the record that began the load. The maps hold those of the later records that have added a
+	// leaf, removed one or added a column.
+	Load          freshness.CommitIndex
+	Leaves        map[uint32]freshness.CommitIndex
+	RemovedLeaves map[uint32]freshness.CommitIndex `json:",omitempty"`
+	Columns       map[string]freshness.CommitIndex `json:",omitempty"`
+	Backlog       backlog                          `json:",omitzero"`
+	// IsStaging says that each change of a row is stored as a tablestatus.StagedRow.
+	IsStaging bool `json:",omitempty"`
+	// These are from tablestatus.Status.
+	Switch      freshness.CommitIndex    `json:",omitempty"`
+	AddedFields []tablestatus.AddedField `json:",omitempty"`
 }
 
-// newTableState returns the state after the commit of next at index. previous may be nil.
-func newTableState(name string, previous *tableState, next *record, index freshness.CommitIndex) *tableState {
-	state := &tableState{name: name, record: next, start: startIndexes{Load: index, Leaves: map[uint32]freshness.CommitIndex{}}}
-	if previous == nil || previous.Token != next.Token {
-		return state
+// backlog is the last load that a commit of the stream began, without a record.
+type backlog struct {
+	Index freshness.CommitIndex
+	// Cause is empty once it has ended.
+	Cause string
+	// Leaves, unless it is nil, says that it only has to delete the rows of these.
+	Leaves []uint32
+}
+
+// clone returns a state that the caller may change.
+func (t *tableState) clone() *tableState {
+	next := new(*t)
+	next.start.Leaves, next.start.RemovedLeaves = copyMap(t.start.Leaves), copyMap(t.start.RemovedLeaves)
+	next.start.Columns, next.start.AddedFields = copyMap(t.start.Columns), slices.Clone(t.start.AddedFields)
+	return next
+}
+
+// copyMap never returns nil.
+func copyMap[K comparable, V any](source map[K]V) map[K]V { return maps.Collect(maps.All(source)) }
+
+func (t *tableState) hasBacklog() bool { return t.start.Backlog.Cause != "" }
+
+func (t *tableState) isLoading() bool { return t.record.isLoading() || t.hasBacklog() }
+
+func (t *tableState) needsCleanup() bool {
+	return t.start.Switch != 0 && t.Shape != nil && !t.isLoading()
+}
+
+// getLoadIndex returns the index after which the stream has carried every change of the table.
+func (t *tableState) getLoadIndex() freshness.CommitIndex {
+	return max(t.start.Load, t.start.Backlog.Index)
+}
+
+// getLoadID changes whenever the rows that a loader has read become outdated, or lack a column. It accepts a nil t.
+func (t *tableState) getLoadID() string {
+	if t == nil || t.start.Backlog.Index == 0 && len(t.start.Columns) == 0 {
+		return t.getRecord().getToken()
 	}
-	state.start.Load = previous.start.Load
-	maps.Copy(state.start.Leaves, previous.start.Leaves)
-	if next.Shape != nil {
-		for oid := range next.Shape.Leaves {
-			if _, isKnown := previous.Shape.Leaves[oid]; !isKnown {
-				state.start.Leaves[oid] = index
-			}
-		}
+	return fmt.Sprint(t.Token, "/", t.start.Backlog.Index, "/", len(t.start.Columns))
+}
+
+// stagesKey is false for an entry of the leaf index.
+func (t *tableState) stagesKey(key []byte) bool { return t.start.IsStaging && !keyspace.IsPrivate(key) }
+
+// describeRows returns a status that resolves the stored rows.
+func (t *tableState) describeRows() *tablestatus.Status {
+	return &tablestatus.Status{SwitchIndex: t.start.Switch, AddedFields: t.start.AddedFields}
+}
+
+// describeRefusal returns the cause in the table's status row. It accepts a nil t.
+func (t *tableState) describeRefusal() string {
+	if t == nil {
+		return "it is not loaded"
+	} else if t.hasBacklog() {
+		return "it is being loaded, because " + t.start.Backlog.Cause
 	}
-	return state
+	return t.record.describeRefusal()
+}
+
+// takeBacklogLog returns nil if there is none, or an earlier call has taken it.
+func (t *tableState) takeBacklogLog() *changeLog {
+	select {
+	case log := <-t.backlogLog:
+		return log
+	default:
+		return nil
+	}
 }
 
 // getRecord accepts a nil t.
@@ -90,7 +163,7 @@ func (c *Connector) loadTableStates() error {
 	c.tables.Store(tables)
 	c.failedRows.clear()
 	return scanRows(c.Store, failureKeyPrefix, func(_, key []byte) error {
-		value, _, err := c.Get(key)
+		value, _, err := readNextValue(c.Store, key)
 		c.failedRows.recordValue(key, value)
 		return err
 	})
@@ -104,4 +177,22 @@ func scanRows(store *storage.Store, prefix string, visit func(key, value []byte)
 		return visitErr == nil
 	})
 	return cmp.Or(err, visitErr)
+}
+
+func readStoredRow(store *storage.Store, key []byte) (tablestatus.Row, error) {
+	value, version, err := store.Get(key)
+	return tablestatus.Row{Value: value, IsFound: version != 0, Version: version}, err
+}
+
+// readNextValue is storage.Store.Get, with the next value of a staged row.
+func readNextValue(store *storage.Store, key []byte) ([]byte, freshness.CommitIndex, error) {
+	value, version, err := store.Get(key)
+	return selectNextValue(value), version, err
+}
+
+func selectNextValue(stored []byte) []byte {
+	if staged, isStaged := tablestatus.DecodeStagedRow(stored); isStaged {
+		return staged.Next
+	}
+	return stored
 }

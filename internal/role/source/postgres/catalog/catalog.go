@@ -77,6 +77,8 @@ type Catalog struct {
 	// Shapes holds the base tables whose changes the stream carries, and Problems the cause for each other one.
 	Shapes   map[string]*Shape
 	Problems map[string]string
+	// Details has the tables of Shapes.
+	Details map[string]TableDetails
 	ViewCheck
 	// System is the shape of SystemTable.
 	System *Shape
@@ -117,6 +119,7 @@ func InspectAndCommit(ctx context.Context, conn *pgx.Conn, name string, cfg *con
 
 func inspectCatalog(ctx context.Context, conn *pgx.Conn, name string, cfg *config.Config, commits bool) (*Catalog, error) {
 	c := &Catalog{name: name, schema: QuoteName(name), Shapes: map[string]*Shape{}, Problems: map[string]string{}}
+	c.Details = map[string]TableDetails{}
 	mappings := []config.PostgresTable{{
 		From: c.schema + ".system_rows", KeyLiterals: []string{SystemTable + ":", ""}, KeyColumns: []string{"name"}, ValueColumn: "value",
 	}}

@@ -49,10 +49,13 @@ const indexesSQL = `SELECT json_agg(json_build_object('name', (SELECT quote_iden
 
 // membersSQL selects the table c and then its descendants. pg_partition_tree would wait for their locks. Of the
 // partitions with the same columns, only the template has them.
-var membersSQL = `WITH RECURSIVE tree (member_id, attachment) AS (SELECT c.oid, '' UNION ALL
-		SELECT inhrelid, concat(attachment, ' ', i.xmin) FROM tree JOIN pg_inherits i ON inhparent = member_id WHERE NOT inhdetachpending)
+var membersSQL = `WITH RECURSIVE tree (member_id, attachment, is_default) AS (SELECT c.oid, '', false UNION ALL
+		SELECT inhrelid, concat(attachment, ' ', i.xmin),
+			is_default OR inhrelid IN (SELECT partdefid FROM pg_partitioned_table)
+		FROM tree JOIN pg_inherits i ON inhparent = member_id WHERE NOT inhdetachpending)
 	SELECT json_agg((SELECT json_build_object('oid', m.oid::bigint, 'name', format('%I.%I', (SELECT nspname FROM pg_namespace WHERE oid = m.relnamespace), m.relname),
 		'kind', m.relkind, 'attachment', attachment, 'file', m.relfilenode::bigint, 'isLogged', m.relpersistence = 'p', 'identity', m.relreplident,
+		'attributeCount', m.relnatts, 'isDefault', is_default,
 		'membership', r.oid::bigint, 'isFiltered', prqual IS NOT NULL OR prattrs IS NOT NULL, 'otherSubscriber', (` + otherSubscriberSQL + `),
 		'implicitPublication', CASE WHEN m.relpersistence <> 'p' THEN (` + formatImplicitPublicationSQL("$2", "m.relnamespace") + `) END,
 		'templateOID', template_id::bigint, 'attributes', CASE WHEN m.oid = template_id THEN (` + attributesSQL + `) END, 'indexes', (` + indexesSQL + `))
@@ -110,6 +113,9 @@ type member struct {
 	// Membership is the OID of the table's row in pg_publication_rel, or zero.
 	Membership uint32
 	IsFiltered bool
+	// IsDefault says that the member is a default partition, or lies below one.
+	IsDefault      bool
+	AttributeCount int
 	// ImplicitPublication is one that would publish the table once it is logged.
 	ImplicitPublication string
 	IsLogged            bool

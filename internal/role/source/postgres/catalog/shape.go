@@ -56,6 +56,8 @@ type Fact struct {
 	oid      uint32
 	name     string
 	position int
+	// typeOID is set for a column that the Shape lacked.
+	typeOID uint32
 }
 
 const labelPosition = -1
@@ -63,6 +65,11 @@ const labelPosition = -1
 // NewPositionFact states the index of a column in the tuples of a leaf.
 func NewPositionFact(leafOID uint32, column string, position int) Fact {
 	return Fact{oid: leafOID, name: column, position: position}
+}
+
+// NewColumnFact is NewPositionFact for a column that the Shape before the change lacks.
+func NewColumnFact(leafOID uint32, column *Column, position int) Fact {
+	return Fact{oid: leafOID, name: column.Name, position: position, typeOID: column.TypeOID}
 }
 
 func newLabelFact(typeOID uint32, label string) Fact {
@@ -94,14 +101,16 @@ func (s *Shape) HasFact(fact Fact) bool {
 		return false
 	}
 	index := slices.IndexFunc(s.Columns, func(column Column) bool { return column.Name == fact.name })
-	return index >= 0 && s.Layouts[s.Leaves[fact.oid].Layout][index].Position == fact.position
+	return index >= 0 && s.Layouts[s.Leaves[fact.oid].Layout][index].Position == fact.position &&
+		(fact.typeOID == 0 || fact.typeOID == s.Columns[index].TypeOID)
 }
 
 // KeepsColumnName reports whether the column of a position fact has had its name at all times from s to next. A
 // column of the stream with that name is then the same one, at any position.
 func (s *Shape) KeepsColumnName(next *Shape, fact Fact) bool {
 	index := slices.IndexFunc(s.Columns, func(column Column) bool { return column.Name == fact.name })
-	if fact.position == labelPosition || index < 0 || !s.HasLeaf(fact.oid) || !next.HasLeaf(fact.oid) {
+	if fact.position == labelPosition || fact.typeOID != 0 || index < 0 || !s.HasLeaf(fact.oid) ||
+		!next.HasLeaf(fact.oid) {
 		return false
 	}
 	before, after := s.Layouts[s.Leaves[fact.oid].Layout][index], next.Layouts[next.Leaves[fact.oid].Layout][index]

@@ -26,6 +26,7 @@ type tableCheck struct {
 	mapping  *config.PostgresTable
 	root     *member
 	shape    *Shape
+	details  TableDetails
 	findings []Finding
 	// layoutIndexes holds the Leaf.Layout for each member.TemplateOID.
 	layoutIndexes map[uint32]int
@@ -66,6 +67,7 @@ func (c *Catalog) checkTable(mapping *config.PostgresTable, r *relation) (*Shape
 	if problems != nil {
 		return nil, strings.Join(problems, "; ")
 	}
+	c.Details[mapping.GetName()] = t.details
 	return t.shape, ""
 }
 
@@ -77,6 +79,13 @@ func (t *tableCheck) requireSQL(sql, format string, arguments ...any) {
 
 func (t *tableCheck) refuseTable(format string, arguments ...any) {
 	t.requireSQL("", format, arguments...)
+}
+
+// suspendTable leaves the shape valid, except for SystemTable, which has no status row.
+func (t *tableCheck) suspendTable(format string, arguments ...any) {
+	if t.details.Suspension = fmt.Sprintf(format, arguments...); t.mapping.GetName() == SystemTable {
+		t.refuseTable("%s", t.details.Suspension)
+	}
 }
 
 func (t *tableCheck) buildShape() {
@@ -100,8 +109,12 @@ func (t *tableCheck) buildShape() {
 	for i := range t.Members {
 		if member := &t.Members[i]; member.isLeaf() {
 			t.shape.Leaves[member.OID] = t.buildLeaf(member)
+			if member.IsDefault {
+				t.details.DefaultLeaves = append(t.details.DefaultLeaves, member.OID)
+			}
 		}
 	}
+	t.details.AttributeCount = t.root.AttributeCount
 	t.checkShapeSize()
 	// PostgreSQL rejects updates of a published table without a replica identity, so this comes last.
 	t.checkPublication()
@@ -199,9 +212,10 @@ func (t *tableCheck) checkPublication() {
 	t.checkInvisibleMemberships()
 	for _, oid := range t.Version.PendingOIDs {
 		if _, isUsed := t.shape.Labels[oid]; isUsed {
-			t.refuseTable("a transaction in progress renames an enum label of table %s", name)
+			t.suspendTable("a transaction in progress renames an enum label of table %s", name)
 		} else if slices.ContainsFunc(t.Members, func(m member) bool { return m.OID == oid }) || t.publication != nil && oid == t.publication.OID {
-			t.refuseTable("a transaction in progress changes the partitions of table %s, or how publication %s publishes it", name, t.schema)
+			t.suspendTable("a transaction in progress changes the partitions of table %s, or how publication %s "+
+				"publishes it", name, t.schema)
 		}
 	}
 }

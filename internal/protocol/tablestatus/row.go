@@ -1,0 +1,116 @@
+package tablestatus
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+)
+
+var (
+	// stagedPrefix starts the stored value of a StagedRow. No other cause starts with a zero byte.
+	stagedPrefix = string(lookup.EncodeRowFailure("\x00"))
+	// unknownPrevious replaces a previous value that does not fit beside the next one.
+	unknownPrevious = lookup.EncodeRowFailure("its large value is being replaced")
+)
+
+// maxStagedOverheadBytes bounds what a StagedRow adds to its two values.
+const maxStagedOverheadBytes = 64
+
+// Row is a value, or an absence, that a key has had since Version.
+type Row struct {
+	Value   []byte
+	IsFound bool
+	Version freshness.CommitIndex
+}
+
+// StagedRow is stored in place of a row whose next value must not be seen before Status.SwitchIndex.
+type StagedRow struct {
+	Previous Row
+	// Next is nil for an absence.
+	Next []byte
+	// IsRestored says that Previous replaces a row which should not have been seen.
+	IsRestored bool
+}
+
+// AppendTo appends the stored value of r.
+func (r *StagedRow) AppendTo(buffer []byte) []byte {
+	previous := r.Previous
+	if len(previous.Value)+len(r.Next)+maxStagedOverheadBytes > keyspace.MaxValueBytes {
+		previous.Value = unknownPrevious
+	}
+	buffer = codec.AppendBool(append(buffer, stagedPrefix...), r.IsRestored)
+	buffer = codec.AppendBool(codec.AppendUint(buffer, previous.Version), previous.IsFound)
+	return append(codec.AppendBool(codec.AppendBytes(buffer, previous.Value), r.Next != nil), r.Next...)
+}
+
+// IsStaged reports whether value is from StagedRow.AppendTo.
+func IsStaged(value []byte) bool {
+	return len(value) > len(stagedPrefix) && string(value[:len(stagedPrefix)]) == stagedPrefix
+}
+
+// DecodeStagedRow returns a row that aliases value.
+func DecodeStagedRow(value []byte) (row StagedRow, isStaged bool) {
+	if !IsStaged(value) {
+		return row, false
+	}
+	decoder := codec.NewDecoder(value[len(stagedPrefix):])
+	row.IsRestored = decoder.ReadBool()
+	row.Previous.Version, row.Previous.IsFound = freshness.ReadIndex(&decoder), decoder.ReadBool()
+	row.Previous.Value = decoder.ReadBytes()
+	if decoder.ReadBool() {
+		row.Next = value[len(value)-len(decoder.ReadRemaining()):]
+	}
+	return row, decoder.Finish() == nil
+}
+
+// AltersRows reports whether ResolveRow can change a row of a table that has no Cause.
+func (s *Status) AltersRows() bool { return s.SwitchIndex != 0 || len(s.AddedFields) > 0 }
+
+// SelectStagedValue is ResolveRow without the added fields.
+func (s *Status) SelectStagedValue(stored Row) Row {
+	switch staged, isStaged := DecodeStagedRow(stored.Value); {
+	case !isStaged:
+		return stored
+	case stored.Version <= s.SwitchIndex:
+		return Row{Value: staged.Next, IsFound: staged.Next != nil, Version: s.SwitchIndex}
+	default:
+		return staged.Previous
+	}
+}
+
+// ResolveRow returns the row for which a stored row of the table stands. It does not change its own result.
+func (s *Status) ResolveRow(stored Row) Row {
+	row := s.SelectStagedValue(stored)
+	for i := range s.AddedFields {
+		field := &s.AddedFields[i]
+		// A row failure is no object.
+		if row.Version >= field.Index || !bytes.HasPrefix(row.Value, []byte("{")) {
+			continue
+		}
+		if !field.isPresentIn(row.Value) {
+			row.Value = slices.Concat(row.Value[:len(row.Value)-1], []byte(","), []byte(field.Member), []byte("}"))
+		}
+		if len(row.Value) > keyspace.MaxValueBytes {
+			row.Value = lookup.EncodeRowFailure(fmt.Sprintf("with column %q its value exceeds the limit of %d bytes",
+				field.Name, keyspace.MaxValueBytes))
+		}
+		if i+1 == len(s.AddedFields) || s.AddedFields[i+1].Index > field.Index {
+			row.Version = field.Index
+		}
+	}
+	return row
+}
+
+// isPresentIn is true for a row that was written between the DDL and Index.
+func (f *AddedField) isPresentIn(object []byte) bool {
+	namePrefix := f.Member[:strings.Index(f.Member, `":`)+1]
+	return bytes.Contains(object, []byte(namePrefix)) && gjson.GetBytes(object, gjson.Escape(f.Name)).Exists()
+}

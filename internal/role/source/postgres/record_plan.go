@@ -1,0 +1,171 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+)
+
+// emptyLeavesSQL waits only briefly for a lock, because no heartbeat is sent meanwhile.
+const emptyLeavesSQL = `SELECT coalesce(bool_and(pg_relation_size(id) IS NOT DISTINCT FROM 0), false)
+	FROM set_config('lock_timeout', '100ms', true), unnest($1::oid[]) AS id`
+
+// maxAddedMemberBytes bounds the default of a column that is added without a load. Each status row repeats it.
+const maxAddedMemberBytes = 1 << 10
+
+// planRecord keeps the token of table unless its rows must be loaded again, for cause or because of DDL.
+func (r *reconciler) planRecord(ctx context.Context, a *agreement, table, cause string) (record, error) {
+	previous := a.records[table]
+	shape, problem := a.findShape(a.catalog, table)
+	restarted := record{
+		Token: rand.Text(), Shape: shape, IsLoaded: r.isForSnapshot,
+		MaxTransactionSize: a.cfg.Postgres.MaxTransactionSize,
+		recordExtension:    a.newExtension(table, shape),
+	}
+	restarted.IsStaged = !r.isForSnapshot && previous.keepsRows(restarted.Mapping)
+	switch {
+	case shape == nil:
+		restarted.Cause, restarted.IsUnmapped = cmp.Or(problem, "it has no mapping"), problem == ""
+		if previous != nil && previous.Shape == nil && previous.Cause == restarted.Cause &&
+			previous.Mapping == restarted.Mapping && !r.isForSnapshot {
+			return *previous, nil
+		}
+	case previous == nil || previous.IsUnmapped || r.isForSnapshot:
+		restarted.Cause = "its mapping is new"
+	case previous.Shape == nil:
+		restarted.Cause = "this problem has ended: " + previous.Cause
+	default:
+		amended, reloadCause, err := r.amendRecord(ctx, a, previous, &restarted)
+		if restarted.Cause = cmp.Or(reloadCause, cause); err != nil || restarted.Cause == "" {
+			return amended, err
+		}
+	}
+	return restarted, nil
+}
+
+// newExtension returns that of a new load. A new cluster has no version before its first snapshot, and no connector of
+// an earlier release has to read that snapshot.
+func (a *agreement) newExtension(table string, shape *catalog.Shape) (extension recordExtension) {
+	index := slices.IndexFunc(a.cfg.Postgres.Tables, func(m config.PostgresTable) bool { return m.GetName() == table })
+	if index < 0 || !a.isExtended && a.settingsRow != nil {
+		return extension
+	}
+	mapping, details := &a.cfg.Postgres.Tables[index], a.catalog.Details[table]
+	if shape != nil {
+		extension.HasLeafIndex, extension.AttributeCount = shape.IsPartitioned, details.AttributeCount
+		extension.TakesNewColumns = len(mapping.Columns) == 0 && mapping.ValueColumn == ""
+	}
+	if a.isExtended {
+		extension.Mapping = fmt.Sprintf("%q", *mapping)
+		extension.DefaultLeaves, extension.Suspension = details.DefaultLeaves, details.Suspension
+	}
+	return extension
+}
+
+// amendRecord returns previous with the shape and the details of inspected, or else the cause of a reload.
+func (r *reconciler) amendRecord(
+	ctx context.Context, a *agreement, previous, inspected *record,
+) (amended record, cause string, err error) {
+	amended = *previous
+	amended.Shape, amended.MaxTransactionSize, amended.UnconfirmedLeaves =
+		inspected.Shape, inspected.MaxTransactionSize, nil
+	amended.Mapping, amended.DefaultLeaves, amended.Suspension =
+		inspected.Mapping, inspected.DefaultLeaves, inspected.Suspension
+	if amended.TakesNewColumns {
+		amended.AttributeCount = inspected.AttributeCount
+	}
+	before, after := previous.Shape, inspected.Shape
+	for oid := range after.Leaves {
+		if !before.HasLeaf(oid) {
+			amended.UnconfirmedLeaves = append(amended.UnconfirmedLeaves, oid)
+		}
+	}
+	slices.Sort(amended.UnconfirmedLeaves)
+	if previous.IsLoaded && previous.keepsRows(inspected.Mapping) {
+		if remaining, removedOIDs := before.RemoveLeaves(after); a.mayRemoveLeaves(previous, inspected, removedOIDs) {
+			before = remaining
+		} else if count := countAddedColumns(previous, inspected); count > 0 {
+			if amended.AddedMembers, err = r.readAddedMembers(ctx, after, count); amended.AddedMembers != nil {
+				after = after.RemoveLastColumns(count)
+			}
+		}
+	}
+	if before != previous.Shape || after != inspected.Shape || amended.Suspension != previous.Suspension {
+		amended.Revision++
+	}
+	if cause = before.FindReloadCause(after); err != nil || cause != "" || previous.UnconfirmedLeaves == nil {
+		return amended, cause, err
+	}
+	var areEmpty bool
+	if err = r.query(ctx, emptyLeavesSQL, []any{previous.UnconfirmedLeaves}, &areEmpty); isStatementError(err) {
+		err = nil
+	}
+	if !areEmpty {
+		cause = "table " + after.From + " has a new partition with rows"
+	}
+	return amended, cause, err
+}
+
+// mayRemoveLeaves reports whether the leaf index has the keys that have left the table with the leaves removedOIDs.
+func (a *agreement) mayRemoveLeaves(previous, inspected *record, removedOIDs []uint32) bool {
+	for _, other := range a.catalog.Shapes {
+		// The stream then continues to carry the leaf's changes, whose keys a default partition can have too.
+		if inspected.DefaultLeaves != nil && slices.ContainsFunc(removedOIDs, other.HasLeaf) {
+			return false
+		}
+	}
+	return previous.HasLeafIndex && removedOIDs != nil
+}
+
+// countAddedColumns returns zero unless ADD COLUMN without a rewrite explains the new columns of inspected. The count
+// of attributes reveals one that was added and dropped again, whose values a row can have under the same name.
+func countAddedColumns(previous, inspected *record) int {
+	before, after := previous.Shape, inspected.Shape
+	count := len(after.Columns) - len(before.Columns)
+	if !previous.TakesNewColumns || !inspected.TakesNewColumns || len(after.Leaves) != len(before.Leaves) ||
+		count != inspected.AttributeCount-previous.AttributeCount {
+		return 0
+	}
+	for oid, leaf := range after.Leaves {
+		if before.Leaves[oid].File != leaf.File {
+			return 0
+		}
+	}
+	return count
+}
+
+// readAddedMembers returns record.AddedMembers for the last count columns of shape, or nil if they need a load.
+func (r *reconciler) readAddedMembers(
+	ctx context.Context, shape *catalog.Shape, count int,
+) (members []string, _ error) {
+	var leafOIDs, files []uint32
+	for oid, leaf := range shape.Leaves {
+		leafOIDs, files = append(leafOIDs, oid), append(files, leaf.File)
+	}
+	for i := len(shape.Columns) - count; i < len(shape.Columns) && len(shape.Layouts) > 0; i++ {
+		var missingValues []byte
+		arguments := []any{leafOIDs, files, shape.Columns[i].Name, shape.Layouts[0][i].Version}
+		err := r.query(ctx, catalog.MissingValueSQL, arguments, &missingValues)
+		if isStatementError(err) || errors.Is(err, pgx.ErrNoRows) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if member, err := catalog.FormatMissingMember(&shape.Columns[i], missingValues); err == nil &&
+			len(member) <= maxAddedMemberBytes {
+			members = append(members, member)
+		}
+	}
+	if len(members) < count {
+		return nil, nil
+	}
+	return members, nil
+}

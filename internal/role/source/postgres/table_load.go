@@ -1,0 +1,179 @@
+package postgres
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
+)
+
+// loadTable emits the rows of a backlog if this connector knows them, and otherwise those that differ from the
+// database.
+func (l *loader) loadTable(ctx context.Context) error {
+	sorted := l.newSorter()
+	defer sorted.discard()
+	patches := l.newPatchWriter(patchRows)
+	isKnown, err := l.sortBacklog(ctx, sorted, patches)
+	if isKnown && err == nil {
+		err = emitRows(ctx, sorted, patches)
+	} else if err == nil {
+		sorted.discard()
+		if err = l.sortTable(ctx, sorted); err == nil {
+			err = l.emitDifferences(ctx, sorted, patches)
+		}
+	}
+	if err == nil {
+		err = patches.flushRows(ctx)
+	}
+	if err != nil || l.table.Shape == nil {
+		return err
+	}
+	// A row that cannot be read refuses only its key.
+	if err := l.repairRows(ctx); !isStatementError(err) {
+		return err
+	}
+	return nil
+}
+
+// sortBacklog reports whether it has added every change of the table's backlog to sorted.
+func (l *loader) sortBacklog(ctx context.Context, sorted *sorter, patches *patchWriter) (isKnown bool, err error) {
+	writer := sorted.newWriter()
+	addRow := func(key, value []byte) error { return cmp.Or(writer.addRow(key, value), patches.sendIfDue(ctx)) }
+	if log := l.table.takeBacklogLog(); log != nil {
+		defer log.closeSpool()
+		err = log.visitEntries(addRow)
+	} else if removedOIDs := l.table.start.Backlog.Leaves; removedOIDs != nil {
+		err = visitRemovedKeys(l.Store, l.table, removedOIDs, func(key []byte) error { return addRow(key, nil) })
+	} else {
+		return false, nil
+	}
+	if errors.Is(err, errKeyInDefaultLeaf) {
+		return false, nil
+	}
+	return true, cmp.Or(err, writer.flushRows())
+}
+
+func (l *loader) sortTable(ctx context.Context, sorted *sorter) error {
+	if l.table.Shape == nil {
+		return nil
+	}
+	if l.table.record.isLoading() {
+		if err := l.waitForWriters(ctx); err != nil {
+			return err
+		}
+	}
+	l.metrics.scanCount.WithLabelValues(l.table.name).Inc()
+	return l.runReader(ctx, func(reader *tableReader) error {
+		sink := &tableSink{sorter: sorted, name: l.table.name, hasLeafIndex: l.table.HasLeafIndex}
+		return reader.readInChunks(ctx, sink, l.runHelper)
+	})
+}
+
+func emitRows(ctx context.Context, sorted *sorter, patches *patchWriter) error {
+	for {
+		key, value, err := sorted.popRow()
+		if err == nil {
+			err = patches.addRow(ctx, key, value)
+		}
+		if err != nil {
+			return ignoreEOF(err)
+		}
+	}
+}
+
+func ignoreEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// emitDifferences merges the rows of sorted with those of the Store.
+func (l *loader) emitDifferences(ctx context.Context, sorted *sorter, patches *patchWriter) error {
+	key, value, sortErr := sorted.popRow()
+	// A nil end is above every key.
+	insertBefore := func(end []byte) (err error) {
+		for err == nil && sortErr == nil && (end == nil || bytes.Compare(key, end) < 0) {
+			err = patches.addRow(ctx, key, value)
+			key, value, sortErr = sorted.popRow()
+		}
+		return cmp.Or(err, ignoreEOF(sortErr))
+	}
+	compareRow := func(storedKey, storedValue []byte) error {
+		if err := insertBefore(storedKey); err != nil {
+			return err
+		}
+		var expected []byte
+		if sortErr == nil && bytes.Equal(key, storedKey) {
+			expected = value
+			key, value, sortErr = sorted.popRow()
+		}
+		isFound := true
+		if staged, isStaged := tablestatus.DecodeStagedRow(storedValue); isStaged && l.table.start.IsStaging {
+			storedValue, isFound = staged.Next, staged.Next != nil
+		}
+		if isFound != (expected != nil) || !bytes.Equal(storedValue, expected) {
+			return patches.addRow(ctx, storedKey, expected)
+		}
+		return cmp.Or(patches.sendIfDue(ctx), ctx.Err())
+	}
+	for _, prefix := range []string{formatLeafIndexPrefix(l.table.name), l.table.name + ":"} {
+		if err := scanRows(l.Store, prefix, compareRow); err != nil {
+			return err
+		}
+	}
+	return insertBefore(nil)
+}
+
+// cleanUpRows replaces the staged rows of a table after their switch, which halves their size.
+func (l *loader) cleanUpRows(ctx context.Context) error {
+	patches := l.newPatchWriter(patchCleanup)
+	err := scanRows(l.Store, l.table.name+":", func(key, value []byte) error {
+		if !tablestatus.IsStaged(value) {
+			return cmp.Or(patches.sendIfDue(ctx), ctx.Err())
+		}
+		patches.impliedBytes += len(value)
+		return patches.addRow(ctx, key, nil)
+	})
+	if err == nil {
+		err = patches.flushRows(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return l.commitPatch(ctx, patchCleanupEnd, nil)
+}
+
+// tableSink adds the rows of one table, and their entries in the leaf index, to a sorter.
+type tableSink struct {
+	*sorter
+	name         string
+	hasLeafIndex bool
+	// indexesFailures adds the rows of failureKeyPrefix, which a patch would write by itself.
+	indexesFailures bool
+}
+
+// rowVisitor takes a nil value for an absent key.
+type rowVisitor func(leafOID uint32, key, value []byte) error
+
+// newVisitor returns a function for one goroutine, and the writer that must be flushed after its last call.
+func (s *tableSink) newVisitor() (rowVisitor, *runWriter) {
+	writer := s.newWriter()
+	var leafKey []byte
+	return func(leafOID uint32, key, value []byte) (err error) {
+		if s.hasLeafIndex {
+			leafKey = appendLeafKey(leafKey[:0], s.name, leafOID, key)
+			err = writer.addRow(leafKey, []byte{})
+		}
+		if s.indexesFailures && isRowFailure(value) {
+			err = cmp.Or(err, writer.addRow(formatPrivateKey(failureKeyPrefix, key), key))
+		}
+		if err != nil || value == nil {
+			return err
+		}
+		return writer.addRow(key, value)
+	}, writer
+}
