@@ -24,8 +24,8 @@ import (
 
 // Every row of stock has the same units. The skus from 1,000 on are in partitions that the test removes.
 const onlineSchema = `CREATE TYPE unit AS ENUM ('kg');
-	CREATE TABLE stock (store integer, sku integer, units integer, unit unit DEFAULT 'kg', PRIMARY KEY (store,
-	sku)) PARTITION BY RANGE (sku);
+	CREATE TABLE stock (store integer, sku integer, units integer, unit unit DEFAULT 'kg', PRIMARY KEY (store, sku))
+		PARTITION BY RANGE (sku);
 	CREATE TABLE kept PARTITION OF stock FOR VALUES FROM (0) TO (1000);
 	CREATE TABLE small0 PARTITION OF stock FOR VALUES FROM (1000) TO (1010);
 	CREATE TABLE small1 PARTITION OF stock FOR VALUES FROM (1010) TO (1020);
@@ -45,7 +45,7 @@ views:
   total: {from: "stock:{<store>}:<sku>", key: "total:<store>", aggregate: {units: sum(row.units), count: count()}}
   copy: {from: "stock:{<store>}:<sku>", key: "copy:<sku>:<store>", top: {limit: 1}}
   card: {from: "stock:{<store>}:<sku>", join: {shop: "store:{<store>}"}, key: "card:{<store>}:<sku>",
-	select: {stock: row, name: shop.name}}`
+    select: {stock: row, name: shop.name}}`
 
 // onlineRowsSQL selects every key of onlineConfig that ever exists, with its value or NULL.
 const onlineRowsSQL = `SELECT json_object_agg(key, value) FROM (

@@ -7,8 +7,9 @@
 // Only one connector takes a snapshot, and the others copy it, so versions agree too.
 //
 // Each base table has a record: a system row with its shape and the token of its current load. A heartbeat that
-// finds DDL commits a new record (reconcile.go). A loader then emits the rows that differ as patches (loader.go),
-// and the table's status row refuses it meanwhile (gate.go). Records and patches travel in the WAL.
+// finds DDL commits a new record (reconcile.go). A loader then emits the rows that differ as patches (table_load.go).
+// They are staged beside the previous rows, which the table's status row keeps readable at their last true as-of
+// (status_row.go), until one commit switches them all. Records and patches travel in the WAL.
 //
 // Invariants, each with the test that checks it:
 //
@@ -32,6 +33,10 @@
 //   - At a floor taken after DDL, a table is refused or has the new shape (TestFloorAfterDDLIsNotAnsweredInTheOldShape).
 //   - A table that is not refused equals SQL, and all connectors publish the same changes of rows
 //     (TestRandomStatementsMatchSQL, TestReloadIsConsistentUnderWrites).
+//   - An outdated table has the rows of its last valid index, and a transaction of any size appears at one index
+//     (TestRandomStatementsMatchSQL, TestLargeTransactionAppearsAtOneIndex).
+//   - An added column and a removed partition load nothing (TestAddedColumnNeedsNoLoad,
+//     TestRemovedPartitionDeletesOnlyItsKeys).
 //   - DDL refuses only its table, and a bad row only its key (TestSchemaChangesReloadOnlyTheirTable,
 //     TestRowAboveTheLimitRefusesOnlyItsKey).
 //   - A change of a rolled-back savepoint is never published (TestSpilledSavepointIsRolledBack).
