@@ -10,8 +10,8 @@ import (
 // MaxLocatedCount is the number of lookups whose cache misses a Locator overlaps.
 const MaxLocatedCount = entrytable.PrefetchCount
 
-// Four prefetches at these distances cover the usual search of an index, and the usual record.
-const slotStride, recordStride = 8, 36
+// Four prefetches at this distance cover the usual search of an index.
+const slotStride = 8
 
 // Locator looks keys up without a lock, in complete partitions and among the entries. It is reusable.
 type Locator struct {
@@ -63,14 +63,16 @@ func (l *Locator) LocateKeys(d *Dataset, items []lookup.Item) {
 	if len(addresses) > 0 {
 		prefetch.LoadLines(nil, addresses, slotStride)
 		addresses = addresses[:0]
+		recordBytes := 0
 		for i := range keys {
 			if key := &keys[i]; key.rows != nil {
 				var address int
 				key.position, address = key.rows.LocateRecord(key.hash)
-				addresses = append(addresses, address)
+				addresses, recordBytes = append(addresses, address), max(recordBytes, key.rows.GetMeanRecordBytes())
 			}
 		}
-		prefetch.LoadLines(nil, addresses, recordStride)
+		// The lines span a record of the mean size. The processor's own prefetcher continues a longer one.
+		prefetch.LoadLines(nil, addresses, min(cacheLineBytes, recordBytes/3+1))
 	}
 	if len(cursors) > 0 {
 		l.table.Locate(cursors)
@@ -97,6 +99,7 @@ func (l *Locator) locateRuns(partitions *partitionDirectory, items []lookup.Item
 	}
 	for i := range runs {
 		runs[i].tracked = partitions.getBucket(*buckets, runs[i].id).Load()
+		prefetch.Load(runs[i].tracked)
 	}
 	for i := range runs {
 		run := &runs[i]

@@ -10,7 +10,9 @@ import (
 
 const (
 	minDirectoryLength = 64
-	maxPrefixBytes     = 256
+	// bucketsPerPartition makes nearly every search end at its first partition, as the processor predicts.
+	bucketsPerPartition = 8
+	maxPrefixBytes      = 256
 )
 
 // trackedPartition is a partition whose reads are measured. It is complete while it has rows.
@@ -66,7 +68,7 @@ func isTrackable(prefix []byte) bool {
 
 // addPartition requires a prefix that isTrackable.
 func (x *partitionDirectory) addPartition(prefix string) *trackedPartition {
-	if buckets := x.buckets.Load(); buckets == nil || 2*x.count >= len(*buckets) {
+	if buckets := x.buckets.Load(); buckets == nil || bucketsPerPartition*x.count >= len(*buckets) {
 		length := minDirectoryLength
 		if buckets != nil {
 			length = 2 * len(*buckets)

@@ -44,6 +44,8 @@ type Rows struct {
 	// absentFrom is an index since which each key without a record has been absent.
 	absentFrom freshness.CommitIndex
 	prefix     string
+	// meanRecordBytes is that of the last compaction.
+	meanRecordBytes int
 	region
 
 	allocator *Allocator
@@ -84,6 +86,7 @@ func (r *Rows) build(size Size, rows iter.Seq[*Row]) (err error) {
 	r.slots = offheap.GetArray[uint32](r.mapping, r.start, computeSlotCount(size.recordCount))
 	clear(r.slots)
 	r.end, r.multiplier = len(r.slots)*slotBytes, rand.Uint64()|1
+	r.meanRecordBytes = size.recordBytes / max(1, size.recordCount)
 	key := []byte(r.prefix)
 	for row := range rows {
 		key = append(key[:len(r.prefix)], row.Suffix...)
@@ -96,6 +99,9 @@ func (r *Rows) build(size Size, rows iter.Seq[*Row]) (err error) {
 
 // GetBytes returns the resident memory of r.
 func (r *Rows) GetBytes() int { return roundUpToPages(r.end) }
+
+// GetMeanRecordBytes is safe at any time.
+func (r *Rows) GetMeanRecordBytes() int { return r.meanRecordBytes }
 
 // ComputeMeanRowBytes returns about the mean length of a key and its value.
 func (r *Rows) ComputeMeanRowBytes() int {
