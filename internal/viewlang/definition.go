@@ -102,7 +102,7 @@ type Definition struct {
 	// references are those of all expressions, without duplicates.
 	references []reference
 	// memberNames holds, for each row, the fields of its references.
-	memberNames [1 + maxJoinCount][]string
+	memberNames [1 + MaxJoinCount][]string
 	// refusal is the argument of Refuse.
 	refusal error
 	// The rows depend on readBoundaries of the `from` key, and pass copiedBoundaries on to the views above.

@@ -22,8 +22,6 @@ const ValueHashBytes = 16
 // Evaluator evaluates one Definition on one goroutine, and reuses its memory between rows.
 type Evaluator struct {
 	Consumer Consumer
-	// AreRowsImmutable says that the memory of an input never changes, so evaluations can share its extracted fields.
-	AreRowsImmutable bool
 
 	definition *Definition
 	parts      []string
@@ -33,8 +31,9 @@ type Evaluator struct {
 	boundaries []byte
 	rows       []Input
 	// fields holds, by variable.fieldIndex, the field in the last two rows. An entry counts only in its generation.
-	fields     [][2]extractedField
-	generation uint64
+	fields           [][2]extractedField
+	generation       uint64
+	areRowsImmutable bool
 	// scans holds the last of each of rows that had a field read.
 	scans []scannedRow
 
@@ -100,9 +99,16 @@ func (e *Evaluator) convertBaseValue(index int, value []byte) []byte {
 // change until EvaluateMatch has returned.
 func (e *Evaluator) ConvertFromRow(value []byte) []byte { return e.convertBaseValue(0, value) }
 
+// SetRowsImmutable says whether the memory of every input stays as it is until the next call, so that evaluations can
+// share its extracted fields.
+func (e *Evaluator) SetRowsImmutable(areImmutable bool) {
+	e.areRowsImmutable = areImmutable
+	e.generation++
+}
+
 // MatchKey reports whether key matches the `from` template.
 func (e *Evaluator) MatchKey(key []byte) (isMatch bool) {
-	if !e.AreRowsImmutable {
+	if !e.areRowsImmutable {
 		e.generation++
 	}
 	if e.definition.refusal != nil {

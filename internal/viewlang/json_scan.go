@@ -39,7 +39,11 @@ func scanObject(text []byte, i, depth int, names []string, values []jsonValue) i
 		return i + 1
 	}
 	for i < len(text) && text[i] == '"' {
-		nameStart, nameEnd := i+1, findSpecialByte(text, i+1)
+		// Most names are found without a call.
+		nameStart, nameEnd := i+1, i+1+countPlainBytes(text, i+1)
+		if nameEnd >= len(text) || text[nameEnd] != '"' {
+			nameEnd = findSpecialByte(text, nameEnd)
+		}
 		if i = nameEnd + 1; nameEnd >= len(text) || text[nameEnd] != '"' {
 			if i = scanString(text, nameEnd); len(names) > 0 {
 				return declined
@@ -49,7 +53,21 @@ func scanObject(text []byte, i, depth int, names []string, values []jsonValue) i
 			return declined
 		}
 		start := skipSpace(text, i+1)
-		end, kind := scanValue(text, start, depth)
+		end, kind := start, gjson.Number
+		// So are most integers and strings.
+		if start < len(text) && text[start]-'1' < 9 {
+			if end = scanDigits(text, start); end < len(text) && text[end] != ',' && text[end] != '}' {
+				end = scanNumber(text, start)
+			}
+		} else if start < len(text) && text[start] == '"' {
+			if end, kind = start+1+countPlainBytes(text, start+1), gjson.String; end < len(text) && text[end] == '"' {
+				end++
+			} else {
+				end = scanString(text, end)
+			}
+		} else {
+			end, kind = scanValue(text, start, depth)
+		}
 		if i = skipSpace(text, end); i >= len(text) {
 			return declined
 		}
@@ -176,14 +194,22 @@ func areHexDigits(text []byte) bool {
 	return true
 }
 
+// countPlainBytes returns how many of the 8 bytes from i on precede a special one, or 0 if text ends within them.
+func countPlainBytes(text []byte, i int) int {
+	if i+8 > len(text) {
+		return 0
+	}
+	// A subtraction borrows only from a byte above one that matches.
+	word := binary.LittleEndian.Uint64(text[i:])
+	matches := (word - ' '*lowBits) | ((word ^ '"'*lowBits) - lowBits) | ((word ^ '\\'*lowBits) - lowBits)
+	return bits.TrailingZeros64(matches&highBits&^word) >> 3
+}
+
 // findSpecialByte returns the offset of the first quote, backslash or control character from i on, or len(text).
 func findSpecialByte(text []byte, i int) int {
 	for ; i+8 <= len(text); i += 8 {
-		// A subtraction borrows only from a byte above one that matches.
-		word := binary.LittleEndian.Uint64(text[i:])
-		matches := (word - ' '*lowBits) | ((word ^ '"'*lowBits) - lowBits) | ((word ^ '\\'*lowBits) - lowBits)
-		if matches &= highBits &^ word; matches != 0 {
-			return i + bits.TrailingZeros64(matches)/8
+		if count := countPlainBytes(text, i); count < 8 {
+			return i + count
 		}
 	}
 	for i < len(text) && text[i] >= ' ' && text[i] != '"' && text[i] != '\\' {

@@ -14,8 +14,10 @@ import (
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
 )
 
+// MaxJoinCount bounds Definition.Joins.
+const MaxJoinCount = 8
+
 const (
-	maxJoinCount   = 8
 	maxColumnCount = 100
 	maxTopLimit    = 10_000
 	fromRowName    = "row"
@@ -49,7 +51,7 @@ func Parse(field yamlfile.Field) *Definition {
 			split.Fail("expected first")
 		}
 	}
-	for _, join := range listEntries(fields["join"], maxJoinCount) {
+	for _, join := range listEntries(fields["join"], MaxJoinCount) {
 		p.parseJoin(join)
 	}
 	members := fields["members"].GetMapping(p.definition.rowNames...)

@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/role/view/rowtable"
 	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
@@ -65,6 +66,8 @@ func (s *stage) applyAffectedRows() {
 // applyRows evaluates and applies rows on this goroutine.
 func (s *stage) applyRows(keys [][]byte) {
 	worker := joinWorker{stage: s, evaluator: s.evaluator, contributions: s.scratch, joinedKeys: s.joinedKeys[:0]}
+	s.evaluator.SetRowsImmutable(true)
+	defer s.evaluator.SetRowsImmutable(false)
 	for i := 0; i < len(keys) && s.pipeline.err == nil; i++ {
 		row := worker.evaluateRow(keys[i])
 		if s.applyEvaluations(&row); len(worker.contributions) > maxChunkBytes {
@@ -158,7 +161,8 @@ func (s *stage) addAffectedKey(key []byte) {
 func (s *stage) evaluateChunk(keys [][]byte) evaluatedChunk {
 	// The evaluator is not released, because reads expect those of the pool to be unmodified.
 	worker, rows := joinWorker{stage: s, evaluator: s.view.AcquireEvaluator()}, make([]affectedRow, 0, len(keys))
-	worker.evaluator.Consumer, worker.evaluator.AreRowsImmutable = s.evaluator.Consumer, true
+	worker.evaluator.Consumer = s.evaluator.Consumer
+	worker.evaluator.SetRowsImmutable(true)
 	var loader prefetcher
 	byteCount := 0
 	for batch := range slices.Chunk(keys, prefetchLength) {
@@ -183,41 +187,53 @@ type joinWorker struct {
 	stage                     *stage
 	evaluator                 *viewlang.Evaluator
 	contributions, joinedKeys []byte
+	// lastRows holds the last stored row that each join has found. The next evaluation often needs it too.
+	lastRows [viewlang.MaxJoinCount]rowtable.Row
 }
 
 func (w *joinWorker) evaluateRow(key []byte) affectedRow {
+	stored := w.stage.getInput(key)
 	if w.stage.pipeline.isLoading {
-		return affectedRow{key: key, current: w.evaluateInputs(key, w.stage.getInput)}
+		return affectedRow{key: key, current: w.evaluateInputs(key, stored, nil)}
 	}
-	return affectedRow{key: key, previous: w.evaluateInputs(key, w.stage.getInput), current: w.evaluateInputs(key, w.stage.getPendingInput)}
+	previous := w.evaluateInputs(key, stored, nil)
+	if pending, isChanged := findPendingInput(w.stage.pending, key); isChanged {
+		stored = pending
+	}
+	return affectedRow{key: key, previous: previous, current: w.evaluateInputs(key, stored, w.stage.pending)}
 }
 
-func (w *joinWorker) evaluateInputs(key []byte, getInput func(key []byte) viewlang.Input) (evaluation joinedEvaluation) {
-	row := getInput(key)
+// evaluateInputs joins row to the stored rows as they are after pending.
+func (w *joinWorker) evaluateInputs(key []byte, row viewlang.Input, pending []change.Change) (result joinedEvaluation) {
 	if row.Version == 0 {
-		return evaluation
+		return result
 	}
-	contributionStart, keysStart := len(w.contributions), len(w.joinedKeys)
-	w.contributions, evaluation.rowError = w.evaluator.Evaluate(w.contributions, key, row, func(joinIndex int, joinedKey []byte) viewlang.Input {
+	findJoinedRow := func(joinIndex int, joinedKey []byte) viewlang.Input {
 		if w.stage.view.Joins[joinIndex].Mapping == nil {
 			w.joinedKeys = codec.AppendBytes(w.joinedKeys, joinedKey)
 		}
-		return getInput(joinedKey)
-	})
-	evaluation.contribution, evaluation.joinedKeys = w.contributions[contributionStart:], w.joinedKeys[keysStart:]
-	return evaluation
+		if input, isChanged := findPendingInput(pending, joinedKey); isChanged {
+			return input
+		}
+		last := &w.lastRows[joinIndex]
+		if !bytes.Equal(last.Key, joinedKey) {
+			*last = w.stage.rows.Get(joinedKey)
+		}
+		return viewlang.Input{Value: last.Value, Version: last.Version}
+	}
+	contributionStart, keysStart := len(w.contributions), len(w.joinedKeys)
+	w.contributions, result.rowError = w.evaluator.Evaluate(w.contributions, key, row, findJoinedRow)
+	result.contribution, result.joinedKeys = w.contributions[contributionStart:], w.joinedKeys[keysStart:]
+	return result
 }
 
-// getPendingInput returns the row at key after the pending changes, which must be sorted by key.
-func (s *stage) getPendingInput(key []byte) viewlang.Input {
-	switch i, isChanged := sort.Find(len(s.pending), func(i int) int { return bytes.Compare(key, s.pending[i].Key) }); {
-	case !isChanged:
-		return s.getInput(key)
-	case s.pending[i].Kind == change.KindSet:
-		return viewlang.Input{Value: s.pending[i].Value, Version: s.pending[i].Index}
-	default:
-		return viewlang.Input{}
+// findPendingInput returns the row at key if it is changed by pending, which must be sorted by key.
+func findPendingInput(pending []change.Change, key []byte) (input viewlang.Input, isChanged bool) {
+	i, isChanged := sort.Find(len(pending), func(i int) int { return bytes.Compare(key, pending[i].Key) })
+	if isChanged && pending[i].Kind == change.KindSet {
+		input = viewlang.Input{Value: pending[i].Value, Version: pending[i].Index}
 	}
+	return input, isChanged
 }
 
 // dependentIndex finds the `from` rows that look up a key, whether or not that key exists.
