@@ -185,3 +185,42 @@ func BenchmarkReadCard(b *testing.B) {
 	require.Equal(b, readCount, foundCount)
 	b.ReportMetric(float64(readCount)/b.Elapsed().Seconds(), "keys/s")
 }
+
+// generateListingInput gives products, then brands, and then prices.
+func generateListingInput(random *rand.Rand, rowNumber int) (key, value []byte) {
+	const brandCount = 100
+	switch brand := rowNumber % brandCount; {
+	case rowNumber < skusPerStore:
+		return fmt.Appendf(nil, "product:p%d", rowNumber), fmt.Appendf(nil, `{"brand":"b%d"}`, brand)
+	case rowNumber < skusPerStore+brandCount:
+		return fmt.Appendf(nil, "brand:b%d", brand), fmt.Appendf(nil, `{"name":"n%d"}`, brand)
+	default:
+		return generatePrice(random, rowNumber)
+	}
+}
+
+func generateDecimalPrice(random *rand.Rand, rowNumber int) (key, value []byte) {
+	key, _ = generatePrice(random, rowNumber)
+	return key, fmt.Appendf(nil, `{"cents":%d.99,"currency":"USD","product":"p%d"}`, random.IntN(999), rowNumber)
+}
+
+// BenchmarkOtherViews is BenchmarkApply for a filter, joins and a projection to another key; use -benchtime 1x.
+func BenchmarkOtherViews(b *testing.B) {
+	const rowCount = 200_000
+	for _, workload := range []struct {
+		viewName                    string
+		generateRow, generateChange rowGenerator
+	}{
+		{"sold_out", generateStock, generateStock}, {"listing", generateListingInput, generatePrice},
+		{"brand_prices", generateListingInput, generatePrice}, {"cheapest", generateCardInput, generateCardInput},
+		{"product_price", generateDecimalPrice, generateDecimalPrice},
+	} {
+		b.Run(workload.viewName, func(b *testing.B) {
+			v := newBenchmarkView(b, workload.viewName, b.TempDir())
+			v.loadRows(b, workload.generateRow, rowCount)
+			cpuTime := v.applyChanges(b, workload.generateChange, rowCount)
+			require.Zero(b, v.metrics.rowErrorCount.Load())
+			b.ReportMetric(float64(cpuTime.Nanoseconds())/float64(*benchmarkChangeCount), "ns/op")
+		})
+	}
+}
