@@ -121,7 +121,7 @@ func (d *Definition) concatenateInputs(buffer []byte, inputs []Input) (result []
 			result = strconv.AppendUint(result, uint64(input.Version), 10)
 		case input.Version == 0:
 			result = append(result, "null"...)
-		case input.IsJSON || IsValidJSON(input.Value):
+		case IsValidJSON(input.Value):
 			result = append(result, input.Value...)
 		default:
 			result = appendJSONString(result, aliasString(input.Value))

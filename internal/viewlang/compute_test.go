@@ -1,7 +1,6 @@
 package viewlang
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,11 +8,11 @@ import (
 
 const cardView = minimalView + "join: {stock: 'u:<id>'}\nselect: {price: row, price_version: row_version, stock: stock, stock_version: stock_version}"
 
-func newCardReader(definition *Definition, isJSON bool) func() []byte {
+func newCardReader(definition *Definition) func() []byte {
 	key, buffer := []byte("v:{s12}:sku881"), make([]byte, 0, 1024)
 	inputs := []Input{
-		{Value: []byte(`{"cents":1299,"currency":"USD","unit":"each","promotion":null}`), Version: 12345678, IsJSON: isJSON},
-		{Value: []byte(`{"quantity":17,"aisle":12}`), Version: 12345679, IsJSON: isJSON},
+		{Value: []byte(`{"cents":1299,"currency":"USD","unit":"each","promotion":null}`), Version: 12345678},
+		{Value: []byte(`{"quantity":17,"aisle":12}`), Version: 12345679},
 	}
 	return func() []byte {
 		for i := range inputs {
@@ -25,7 +24,7 @@ func newCardReader(definition *Definition, isJSON bool) func() []byte {
 }
 
 func TestComputingRowDoesNotAllocate(t *testing.T) {
-	readCard := newCardReader(mustParse(t, cardView), false)
+	readCard := newCardReader(mustParse(t, cardView))
 	require.Equal(t, `u:{s12}:sku881{"price":{"cents":1299,"currency":"USD","unit":"each","promotion":null},"price_version":12345678,`+
 		`"stock":{"quantity":17,"aisle":12},"stock_version":12345679}`, string(readCard()))
 	require.Zero(t, testing.AllocsPerRun(100, func() { readCard() }))
@@ -40,13 +39,8 @@ func TestListFieldsNamesTopLevelFieldsByTable(t *testing.T) {
 func BenchmarkComputeCard(b *testing.B) {
 	definition, err := parseDefinition(cardView)
 	require.NoError(b, err)
-	for _, isJSON := range []bool{false, true} {
-		b.Run(fmt.Sprintf("IsJSON=%t", isJSON), func(b *testing.B) {
-			readCard := newCardReader(definition, isJSON)
-			b.ReportAllocs()
-			for b.Loop() {
-				readCard()
-			}
-		})
+	readCard := newCardReader(definition)
+	for b.Loop() {
+		readCard()
 	}
 }

@@ -35,15 +35,22 @@ func (c Contribution) GetExtent() Extent {
 
 // Split returns the output key and the terms, which alias c.
 func (c Contribution) Split() (outputKey []byte, terms Terms) {
+	outputKey = c.SplitInto(&terms)
+	return outputKey, terms
+}
+
+// SplitInto is Split without a copy of the terms.
+func (c Contribution) SplitInto(terms *Terms) (outputKey []byte) {
 	if len(c) == 0 {
-		return nil, Terms{}
+		*terms = Terms{}
+		return nil
 	}
 	if c[0] == failedContributionMarker {
 		c = c[2:]
 	}
 	outputKey, c = codec.CutBytes(c)
-	boundaries, remaining := codec.CutBytes(c)
-	return outputKey, Terms{Boundaries: boundaries, remaining: remaining}
+	terms.Boundaries, terms.remaining = codec.CutBytes(c)
+	return outputKey
 }
 
 func appendFailedContribution(buffer []byte, extent Extent, outputKey, failure []byte) []byte {

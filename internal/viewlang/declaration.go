@@ -208,8 +208,8 @@ func (c memberCheck) checkType(actual typeSet) error {
 
 func (c memberCheck) checkValue(value jsonValue) error {
 	actual := [...]typeSet{
-		gjson.Null: typeNull, gjson.False: typeBoolean, gjson.True: typeBoolean,
-		gjson.Number: typeNumber, gjson.String: typeString, gjson.JSON: typeObject,
+		jsonNull: typeNull, jsonFalse: typeBoolean, jsonTrue: typeBoolean,
+		jsonNumber: typeNumber, jsonString: typeString, jsonContainer: typeObject,
 	}[value.kind]
 	if actual == typeObject && value.text[0] == '[' {
 		actual = typeArray
@@ -223,7 +223,7 @@ func (c memberCheck) checkContent(value jsonValue) (err error) {
 	if !c.declared.hasCheckedContent || value.isNull() {
 		return nil
 	}
-	if value.kind == gjson.String {
+	if value.kind == jsonString {
 		text, err := value.decodeString()
 		return cmp.Or(err, c.checkText(text))
 	}

@@ -129,8 +129,6 @@ type column struct {
 type Input struct {
 	Value   []byte
 	Version freshness.CommitIndex
-	// IsJSON may be set if IsValidJSON(Value) is known to hold. AppendRow then skips that check.
-	IsJSON bool
 }
 
 // HasKnownInputKeys reports whether an output key determines the keys of all the row's inputs.

@@ -10,8 +10,6 @@ import (
 	"strconv"
 	"unsafe"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
@@ -239,10 +237,10 @@ func (e *Evaluator) evaluateFilter() (bool, error) {
 		return true, nil
 	}
 	value, err := e.evaluateExpression(e.definition.where)
-	if err == nil && value.kind != gjson.True && value.kind != gjson.False && value.kind != gjson.Null {
+	if err == nil && value.kind != jsonTrue && value.kind != jsonFalse && value.kind != jsonNull {
 		err = fmt.Errorf("where is %.40s, expected a boolean", appendValue(nil, value))
 	}
-	return value.kind == gjson.True, err
+	return value.kind == jsonTrue, err
 }
 
 func (e *Evaluator) appendTerms(buffer []byte) ([]byte, error) {
@@ -323,11 +321,11 @@ func (e *Evaluator) evaluateAggregate(aggregate *Aggregate) error {
 		return nil
 	}
 	value, err := e.evaluateExpression(aggregate.argument)
-	if err != nil || value.kind == gjson.Null {
+	if err != nil || value.kind == jsonNull {
 		return err
 	}
 	if aggregate.Function == FunctionSum {
-		if value.kind != gjson.Number {
+		if value.kind != jsonNumber {
 			return fmt.Errorf("cannot sum %.40s, expected a number", appendValue(nil, value))
 		}
 		err = e.number.setNumber(value)
@@ -362,7 +360,7 @@ func (e *Evaluator) evaluateExpression(compiled *expression) (jsonValue, error) 
 	case int:
 		return e.formatInteger(int64(typed)), nil
 	case exactNumber:
-		return jsonValue{kind: gjson.Number, text: typed.String(), ratio: typed.ratio}, nil
+		return jsonValue{kind: jsonNumber, text: typed.String(), ratio: typed.ratio}, nil
 	case string:
 		return newStringValue(typed), nil
 	default:
@@ -419,5 +417,5 @@ func (e *Evaluator) readField(target *variable, row []byte) (jsonValue, error) {
 
 func (e *Evaluator) formatInteger(integer int64) jsonValue {
 	e.text = strconv.AppendInt(e.text[:0], integer, 10)
-	return jsonValue{kind: gjson.Number, text: aliasString(e.text)}
+	return jsonValue{kind: jsonNumber, text: aliasString(e.text)}
 }

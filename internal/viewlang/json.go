@@ -95,33 +95,45 @@ func appendOperand(buffer []byte, operand any) []byte {
 	}
 }
 
-// jsonValue is null if it is zero. Unlike a gjson.Result, it is passed in registers.
+// jsonKind is gjson.Type in one byte.
+type jsonKind uint8
+
+const (
+	jsonNull      = jsonKind(gjson.Null)
+	jsonFalse     = jsonKind(gjson.False)
+	jsonNumber    = jsonKind(gjson.Number)
+	jsonString    = jsonKind(gjson.String)
+	jsonTrue      = jsonKind(gjson.True)
+	jsonContainer = jsonKind(gjson.JSON)
+)
+
+// jsonValue is null if it is zero. The compiler keeps it in registers only up to its four fields and 32 bytes.
 type jsonValue struct {
 	// text is JSON or, if isDecoded, the content of a string. It is empty JSON for a missing field.
 	text      string
-	kind      gjson.Type
+	kind      jsonKind
 	isDecoded bool
 	// ratio is set for a computed number that is no int, since text can be rounded.
 	ratio *big.Rat
 }
 
 func newStringValue(content string) jsonValue {
-	return jsonValue{text: content, kind: gjson.String, isDecoded: true}
+	return jsonValue{text: content, kind: jsonString, isDecoded: true}
 }
 
 func newBooleanValue(isTrue bool) jsonValue {
 	if isTrue {
-		return jsonValue{text: "true", kind: gjson.True}
+		return jsonValue{text: "true", kind: jsonTrue}
 	}
-	return jsonValue{text: "false", kind: gjson.False}
+	return jsonValue{text: "false", kind: jsonFalse}
 }
 
 func parseValue(text string) jsonValue {
 	result := gjson.Parse(text)
-	return jsonValue{text: result.Raw, kind: result.Type}
+	return jsonValue{text: result.Raw, kind: jsonKind(result.Type)}
 }
 
-func (v jsonValue) isNull() bool { return v.kind == gjson.Null }
+func (v jsonValue) isNull() bool { return v.kind == jsonNull }
 
 // decodeString requires a string. It fails where the library would replace an escape by U+FFFD.
 func (v jsonValue) decodeString() (string, error) {
@@ -148,15 +160,15 @@ func appendValue(buffer []byte, value jsonValue) []byte {
 func appendCanonicalJSON(buffer []byte, value jsonValue, depth int) []byte {
 	container := gjson.Result{Type: gjson.JSON, Raw: value.text}
 	switch {
-	case value.kind == gjson.Number:
+	case value.kind == jsonNumber:
 		if extended, err := appendNumber(buffer, value.text); err == nil {
 			return extended
 		}
-	case value.kind == gjson.String:
+	case value.kind == jsonString:
 		if text, err := value.decodeString(); err == nil {
 			return appendJSONString(buffer, text)
 		}
-	case value.kind != gjson.JSON || depth == 0:
+	case value.kind != jsonContainer || depth == 0:
 	case value.text[0] == '[':
 		buffer = append(buffer, '[')
 		container.ForEachRaw(func(_, element string) bool {
@@ -167,7 +179,7 @@ func appendCanonicalJSON(buffer []byte, value jsonValue, depth int) []byte {
 	default:
 		members := map[string]string{}
 		container.ForEach(func(name, member gjson.Result) bool {
-			members[string(appendCanonicalJSON(nil, jsonValue{text: name.Raw, kind: gjson.String}, 0))] = member.Raw
+			members[string(appendCanonicalJSON(nil, jsonValue{text: name.Raw, kind: jsonString}, 0))] = member.Raw
 			return true
 		})
 		buffer = append(buffer, '{')
@@ -191,12 +203,12 @@ func extractField(document string, path ...string) (field jsonValue, err error) 
 func (v jsonValue) extractMember(name string) (jsonValue, error) {
 	container, member := gjson.Result{Type: gjson.JSON, Raw: v.text}, ""
 	switch {
-	case v.kind == gjson.String:
+	case v.kind == jsonString:
 		text, err := v.decodeString()
 		if character, isFound := findMember(text, name).(string); isFound {
 			return newStringValue(character), err
 		}
-	case v.kind != gjson.JSON:
+	case v.kind != jsonContainer:
 	case v.text[0] == '{':
 		container.ForEachRaw(func(key, value string) bool {
 			if key == name {
@@ -219,7 +231,7 @@ func classifyValue(text string) jsonValue {
 	if text == "" {
 		return jsonValue{}
 	}
-	kinds := [...]gjson.Type{gjson.Number, gjson.String, gjson.JSON, gjson.JSON, gjson.True, gjson.False, gjson.Null}
+	kinds := [...]jsonKind{jsonNumber, jsonString, jsonContainer, jsonContainer, jsonTrue, jsonFalse, jsonNull}
 	return jsonValue{text: text, kind: kinds[1+strings.IndexByte(`"{[tfn`, text[0])]}
 }
 
@@ -229,13 +241,13 @@ func decodeOperand(value jsonValue, elementCount *int) (any, error) {
 		return nil, fmt.Errorf("an operand exceeds the limit of %d elements or %d bytes", maxElementCount, maxOperandBytes)
 	}
 	switch value.kind {
-	case gjson.String:
+	case jsonString:
 		return value.decodeString()
-	case gjson.True, gjson.False:
-		return value.kind == gjson.True, nil
-	case gjson.Number:
+	case jsonTrue, jsonFalse:
+		return value.kind == jsonTrue, nil
+	case jsonNumber:
 		return parseOperand(value.text)
-	case gjson.JSON:
+	case jsonContainer:
 		return decodeContainer(gjson.Parse(value.text), elementCount)
 	default:
 		return nil, nil
@@ -246,11 +258,11 @@ func decodeContainer(value gjson.Result, elementCount *int) (result any, err err
 	array, object := []any{}, map[string]any{}
 	value.ForEach(func(key, member gjson.Result) bool {
 		var element any
-		element, err = decodeOperand(jsonValue{text: member.Raw, kind: member.Type}, elementCount)
+		element, err = decodeOperand(jsonValue{text: member.Raw, kind: jsonKind(member.Type)}, elementCount)
 		if value.IsArray() {
 			array = append(array, element)
 		} else {
-			name, nameErr := jsonValue{text: key.Raw, kind: gjson.String}.decodeString()
+			name, nameErr := jsonValue{text: key.Raw, kind: jsonString}.decodeString()
 			object[name], err = element, cmp.Or(err, nameErr)
 		}
 		return err == nil

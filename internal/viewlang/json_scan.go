@@ -3,8 +3,6 @@ package viewlang
 import (
 	"encoding/binary"
 	"math/bits"
-
-	"github.com/tidwall/gjson"
 )
 
 // The functions of this file validate a row and find its members in one pass, where the library takes one for the
@@ -53,21 +51,7 @@ func scanObject(text []byte, i, depth int, names []string, values []jsonValue) i
 			return declined
 		}
 		start := skipSpace(text, i+1)
-		end, kind := start, gjson.Number
-		// So are most integers and strings.
-		if start < len(text) && text[start]-'1' < 9 {
-			if end = scanDigits(text, start); end < len(text) && text[end] != ',' && text[end] != '}' {
-				end = scanNumber(text, start)
-			}
-		} else if start < len(text) && text[start] == '"' {
-			if end, kind = start+1+countPlainBytes(text, start+1), gjson.String; end < len(text) && text[end] == '"' {
-				end++
-			} else {
-				end = scanString(text, end)
-			}
-		} else {
-			end, kind = scanValue(text, start, depth)
-		}
+		end, kind := scanValue(text, start, depth)
 		if i = skipSpace(text, end); i >= len(text) {
 			return declined
 		}
@@ -87,25 +71,34 @@ func scanObject(text []byte, i, depth int, names []string, values []jsonValue) i
 	return declined
 }
 
-func scanValue(text []byte, i, depth int) (end int, kind gjson.Type) {
+// scanValue needs no further call for a short string or an integer.
+func scanValue(text []byte, i, depth int) (end int, kind jsonKind) {
 	if i >= len(text) || depth > maxScanDepth {
-		return declined, gjson.Null
+		return declined, jsonNull
 	}
 	switch text[i] {
 	case '"':
-		return scanString(text, i+1), gjson.String
+		if end = i + 1 + countPlainBytes(text, i+1); end < len(text) && text[end] == '"' {
+			return end + 1, jsonString
+		}
+		return scanString(text, end), jsonString
+	case '1', '2', '3', '4', '5', '6', '7', '8', '9':
+		if end = scanDigits(text, i); end < len(text) && (text[end] == ',' || text[end] == '}') {
+			return end, jsonNumber
+		}
+		return scanNumber(text, i), jsonNumber
 	case '{':
-		return scanObject(text, i+1, depth+1, nil, nil), gjson.JSON
+		return scanObject(text, i+1, depth+1, nil, nil), jsonContainer
 	case '[':
-		return scanArray(text, i+1, depth+1), gjson.JSON
+		return scanArray(text, i+1, depth+1), jsonContainer
 	case 't':
-		return scanKeyword(text, i, "true"), gjson.True
+		return scanKeyword(text, i, "true"), jsonTrue
 	case 'f':
-		return scanKeyword(text, i, "false"), gjson.False
+		return scanKeyword(text, i, "false"), jsonFalse
 	case 'n':
-		return scanKeyword(text, i, "null"), gjson.Null
+		return scanKeyword(text, i, "null"), jsonNull
 	default:
-		return scanNumber(text, i), gjson.Number
+		return scanNumber(text, i), jsonNumber
 	}
 }
 

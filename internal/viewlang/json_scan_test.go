@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
 )
 
 var scannedRows = []string{
@@ -65,7 +64,7 @@ func TestSmallNumbersEqualTheirRatios(t *testing.T) {
 			text += "." + strconv.Itoa(1e9 + random.IntN(1e9))[1:digitCount]
 		}
 		ratio, _ := new(big.Rat).SetString(text)
-		small, large := jsonValue{kind: gjson.Number, text: text}, jsonValue{kind: gjson.Number, ratio: ratio}
+		small, large := jsonValue{kind: jsonNumber, text: text}, jsonValue{kind: jsonNumber, ratio: ratio}
 		actual, _ := ranks.appendRank(nil, small, rankOrder{valueType: numberType})
 		expected, _ := ranks.appendRank(nil, large, rankOrder{valueType: numberType})
 		require.Equal(t, expected, actual, text)

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
@@ -93,14 +91,14 @@ func (e *Evaluator) appendPlaceholder(buffer []byte, placeholder *expression) ([
 	switch {
 	case err != nil:
 		return nil, err
-	case value.kind == gjson.String:
+	case value.kind == jsonString:
 		text, err := value.decodeString()
 		return append(buffer, text...), err
-	case value.kind == gjson.Number:
+	case value.kind == jsonNumber:
 		return appendNumber(buffer, value.text)
-	case value.kind == gjson.Null:
+	case value.kind == jsonNull:
 		return nil, errNullKeyPart
-	case value.kind == gjson.JSON:
+	case value.kind == jsonContainer:
 		return nil, fmt.Errorf("placeholder <%s> is an object or an array", placeholder.source)
 	default:
 		return append(buffer, value.text...), nil

@@ -58,7 +58,7 @@ func hasPath(value jsonValue, path []string) (isFound bool) {
 	switch {
 	case len(path) == 0:
 		return value.text != ""
-	case value.kind != gjson.JSON:
+	case value.kind != jsonContainer:
 	case path[0] == anyMember:
 		gjson.Result{Type: gjson.JSON, Raw: value.text}.ForEachRaw(func(_, element string) bool {
 			isFound = hasPath(parseValue(element), path[1:])

@@ -5,8 +5,6 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
-
-	"github.com/tidwall/gjson"
 )
 
 // Most conditions and sums apply a few operators to short scalars. A program of only those also has a plainProgram,
@@ -42,15 +40,15 @@ func newPlainBoolean(isTrue bool) plainValue {
 
 func convertToPlain(value jsonValue) plainValue {
 	switch value.kind {
-	case gjson.Null:
+	case jsonNull:
 		return plainValue{valueType: typeNull}
-	case gjson.True, gjson.False:
-		return newPlainBoolean(value.kind == gjson.True)
-	case gjson.Number:
+	case jsonTrue, jsonFalse:
+		return newPlainBoolean(value.kind == jsonTrue)
+	case jsonNumber:
 		if millionths, isSmall := value.parseMillionths(); isSmall {
 			return plainValue{valueType: typeNumber, millionths: millionths}
 		}
-	case gjson.String:
+	case jsonString:
 		if len(value.text) > maxPlainTextBytes {
 			break
 		} else if value.isDecoded {
@@ -58,7 +56,7 @@ func convertToPlain(value jsonValue) plainValue {
 		} else if strings.IndexByte(value.text, '\\') < 0 {
 			return plainValue{valueType: typeString, text: value.text[1 : len(value.text)-1]}
 		}
-	case gjson.JSON:
+	case jsonContainer:
 	}
 	return plainValue{}
 }
@@ -82,7 +80,7 @@ func (e *Evaluator) convertFromPlain(value plainValue) jsonValue {
 		return newBooleanValue(value.millionths != 0)
 	case typeNumber:
 		e.text = appendMillionths(e.text[:0], value.millionths)
-		return jsonValue{kind: gjson.Number, text: aliasString(e.text)}
+		return jsonValue{kind: jsonNumber, text: aliasString(e.text)}
 	case typeString:
 		return newStringValue(value.text)
 	default:

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math/big"
 	"strconv"
-
-	"github.com/tidwall/gjson"
 )
 
 // infinityTag is above the first byte of any integer. It ends a number, and starts a string.
@@ -25,20 +23,20 @@ type ranker struct{ numerator, denominator, quotient, remainder big.Int }
 // numbers are below strings.
 func (r *ranker) appendRank(buffer []byte, value jsonValue, order rankOrder) (_ []byte, err error) {
 	start, t := len(buffer), order.valueType
-	if t.kind == kindNumber && t.isQuoted && value.kind == gjson.String {
+	if t.kind == kindNumber && t.isQuoted && value.kind == jsonString {
 		// The text of a number has no JSON escapes.
 		if text, _ := value.decodeString(); getNonFiniteOrder(t.decodeText(text)) == 0 {
-			value = jsonValue{kind: gjson.Number, text: t.decodeText(text)}
+			value = jsonValue{kind: jsonNumber, text: t.decodeText(text)}
 		}
 	}
 	switch {
-	case value.kind == gjson.Number:
+	case value.kind == jsonNumber:
 		if millionths, isSmall := value.parseMillionths(); isSmall {
 			buffer = appendSmallContinuedFraction(buffer, millionths)
 		} else if err = value.decodeFraction(&r.numerator, &r.denominator); err == nil {
 			buffer = r.appendContinuedFraction(buffer)
 		}
-	case value.kind == gjson.String:
+	case value.kind == jsonString:
 		var text string
 		if text, err = value.decodeString(); err == nil {
 			buffer, err = order.appendTextRank(buffer, t.decodeText(text))

@@ -5,7 +5,6 @@ import (
 	"strconv"
 
 	"github.com/expr-lang/expr/ast"
-	"github.com/tidwall/gjson"
 )
 
 type referenceKind uint8
@@ -45,7 +44,7 @@ type variable struct {
 	fieldIndex int
 	// memberIndex is that of field in Definition.memberNames, if field is set.
 	memberIndex int
-	// plainKinds has a bit for each gjson.Type with which that member is the value, and passes checks.
+	// plainKinds has a bit for each jsonKind with which that member is the value, and passes checks.
 	plainKinds uint8
 }
 
@@ -142,7 +141,7 @@ func (v *variable) findPlainKinds() (kinds uint8) {
 		v.checks[1].declared.hasCheckedContent {
 		return 0
 	}
-	for _, kind := range []gjson.Type{gjson.False, gjson.True, gjson.Number, gjson.String} {
+	for _, kind := range []jsonKind{jsonFalse, jsonTrue, jsonNumber, jsonString} {
 		if v.checks[1].checkValue(jsonValue{kind: kind}) == nil {
 			kinds |= 1 << kind
 		}
@@ -153,7 +152,7 @@ func (v *variable) findPlainKinds() (kinds uint8) {
 // extractValue returns the variable's field of a row, which is valid JSON, and checks its declarations. members is nil,
 // or the result of scanMembers for a variable with a field.
 func (v *variable) extractValue(row string, members []jsonValue) (value jsonValue, err error) {
-	if value = (jsonValue{text: row, kind: gjson.JSON}); members == nil {
+	if value = (jsonValue{text: row, kind: jsonContainer}); members == nil {
 		value = parseValue(row)
 	}
 	if v.checks[0].rejected != 0 {

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"github.com/tidwall/gjson"
 	"pgregory.net/rapid"
 
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
@@ -195,7 +194,7 @@ func TestRankOrderMatchesValueOrder(t *testing.T) {
 			require.NoError(t, err)
 		}
 		expected := int(values[0].kind - values[1].kind)
-		if expected == 0 && values[0].kind == gjson.Number {
+		if expected == 0 && values[0].kind == jsonNumber {
 			expected = mustParseRatio(t, values[0].text).Cmp(mustParseRatio(t, values[1].text))
 		} else if expected == 0 {
 			expected = strings.Compare(values[0].text, values[1].text)

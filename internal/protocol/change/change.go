@@ -41,9 +41,14 @@ type Batch []byte
 
 // Append returns b with change added.
 func (b Batch) Append(change Change) Batch {
-	b = codec.AppendUint(b, change.Index)
-	b = codec.AppendUint(b, uint64(change.Slot)<<kindBitCount|uint64(change.Kind))
-	return codec.AppendBytes(codec.AppendBytes(b, change.Key), change.Value)
+	return b.AppendFields(change.Index, change.Slot, change.Kind, change.Key, change.Value)
+}
+
+// AppendFields is Append without the copy of a Change.
+func (b Batch) AppendFields(index freshness.CommitIndex, slot keyspace.Slot, kind Kind, key, value []byte) Batch {
+	b = codec.AppendUint(b, index)
+	b = codec.AppendUint(b, uint64(slot)<<kindBitCount|uint64(kind))
+	return codec.AppendBytes(codec.AppendBytes(b, key), value)
 }
 
 // AppendSet returns b with a write of value to key added.

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
@@ -113,7 +112,7 @@ func (g *groupSet) addDelta(fromKey []byte, contribution viewlang.Contribution, 
 	}
 	g.deltas = slices.Grow(g.deltas, 1)[:len(g.deltas)+1]
 	d := &g.deltas[len(g.deltas)-1]
-	d.outputKey, d.terms = contribution.Split()
+	d.outputKey = contribution.SplitInto(&d.terms)
 	d.keySuffix = fromKey[len(g.stage.view.FromTable):]
 	d.isRetraction, d.isFailure = isRetraction, contribution.GetExtent() != viewlang.ExtentNotFailed
 }
@@ -183,18 +182,10 @@ func (g *groupSet) emitChangedOutputs() {
 	}
 	for _, key := range slices.Sorted(maps.Keys(g.initialOutputs)) {
 		if output := decodeOutput(g.stage.outputs.Get([]byte(key)).Value); !bytes.Equal(output, g.initialOutputs[key]) {
-			g.emitOutput([]byte(key), output)
+			g.stage.emitRow(g.index, []byte(key), output)
 		}
 	}
 	g.initialOutputs, g.initialOutputBytes = nil, 0
-}
-
-func (g *groupSet) emitOutput(outputKey, output []byte) {
-	if len(output) == 0 {
-		g.stage.emit(change.Change{Index: g.index, Kind: change.KindDelete, Key: outputKey})
-	} else {
-		g.stage.emit(change.Change{Index: g.index, Kind: change.KindSet, Key: outputKey, Value: output})
-	}
 }
 
 func (d *delta) getSign() int {
@@ -237,7 +228,7 @@ func (g *groupSet) updateGroup(deltas []delta) {
 		current.output = decodeOutput(row.Put(g.encoded, version))
 	}
 	if hasChanged && g.initialOutputs == nil {
-		g.emitOutput(outputKey, current.output)
+		g.stage.emitRow(g.index, outputKey, current.output)
 	}
 }
 

@@ -129,7 +129,7 @@ func New(options Options) *Pipeline {
 }
 
 func (p *Pipeline) addStage(
-	view *config.View, consumer viewlang.Consumer, isNeeded func([]byte) bool, emit func(change.Change),
+	view *config.View, consumer viewlang.Consumer, isNeeded func([]byte) bool, emit func(*change.Change),
 ) *stage {
 	s := newStage(p, view, isNeeded, emit)
 	if s.evaluator.Consumer = consumer; isNeeded != nil {
@@ -145,12 +145,11 @@ func (p *Pipeline) addStage(
 
 func (p *Pipeline) getLastStage() *stage { return p.stages[len(p.stages)-1] }
 
-func (p *Pipeline) appendOutput(output change.Change) {
+func (p *Pipeline) appendOutput(output *change.Change) {
 	if p.isLoading || p.result.NeedsReset || p.getLastStage().failedScopes.containsKey(output.Key) {
 		return
 	}
-	output.Slot = keyspace.ComputeSlot(output.Key)
-	p.result.Output = appendChange(p.result.Output, output)
+	p.result.Output = appendChange(p.result.Output, output, keyspace.ComputeSlot(output.Key))
 	p.outputCount++
 	p.result.NeedsReset = len(p.result.Output) > MaxOutputBytes || p.outputCount > maxOutputCount
 }
@@ -166,7 +165,7 @@ func (p *Pipeline) LoadState(rows change.Batch) { p.loadBatch(rows, true) }
 func (p *Pipeline) loadBatch(rows change.Batch, isState bool) {
 	p.isLoading, p.isRestoring, p.canBeginLargeChange = true, isState, false
 	for row := range rows.All() {
-		p.routeChange(row)
+		p.routeChange(&row)
 	}
 	for _, s := range p.stages {
 		s.applyChunk()
@@ -216,7 +215,8 @@ func (p *Pipeline) applyBatch(changes []change.Change, isState bool) Result {
 	p.checkChangeCount(len(changes) * costPerChange)
 	p.prefetchInputs(changes)
 	var index freshness.CommitIndex
-	for _, input := range changes {
+	for i := range changes {
+		input := &changes[i]
 		if input.Index != index && !isChain {
 			p.applyPending(index)
 			p.checkChangeCount(0)
@@ -229,9 +229,9 @@ func (p *Pipeline) applyBatch(changes []change.Change, isState bool) Result {
 	return p.result
 }
 
-func (p *Pipeline) routeChange(input change.Change) {
+func (p *Pipeline) routeChange(input *change.Change) {
 	if isStatusKey(input.Key) {
-		p.pendingStatuses = append(p.pendingStatuses, input)
+		p.pendingStatuses = append(p.pendingStatuses, *input)
 		return
 	}
 	if p.isRestoring && string(input.Key) == memberPresenceKey {
@@ -241,7 +241,7 @@ func (p *Pipeline) routeChange(input change.Change) {
 	for _, s := range p.stages {
 		switch {
 		case p.isRestoring && input.Slot == s.number:
-			s.addPending(input)
+			s.addPending(input, input.Kind, input.Value)
 		case !p.isRestoring && s.readsBaseTable(input.Key):
 			s.receiveChange(input)
 		}
@@ -325,6 +325,7 @@ func resetSlice[S ~[]E, E any](slice S) S {
 // replaceBuffer returns an empty buffer for about as much as the previous one, which results still alias.
 func replaceBuffer(previous []byte) []byte { return make([]byte, 0, len(previous)+len(previous)/8) }
 
-func appendChange(batch change.Batch, next change.Change) change.Batch {
-	return memory.GrowByDoubling(batch, 4*binary.MaxVarintLen64+len(next.Key)+len(next.Value)).Append(next)
+func appendChange(batch change.Batch, next *change.Change, slot keyspace.Slot) change.Batch {
+	batch = memory.GrowByDoubling(batch, 4*binary.MaxVarintLen64+len(next.Key)+len(next.Value))
+	return batch.AppendFields(next.Index, slot, next.Kind, next.Key, next.Value)
 }

@@ -25,7 +25,9 @@ type stage struct {
 	isNeeded func(outputKey []byte) bool
 	// emit receives each output change. Its value stays valid until the next transaction, and its key
 	// until every stage has applied its pending changes.
-	emit func(change.Change)
+	emit func(*change.Change)
+	// emitted is the argument of emit. A copy of a Change waits for all earlier stores, which often miss the cache.
+	emitted change.Change
 	// dependents is nil if every joined key maps to its `from` key.
 	dependents *dependentIndex
 	// groups is nil if every output key maps to its `from` key.
@@ -44,7 +46,7 @@ type stage struct {
 	mappedKey, joinedKeys []byte
 }
 
-func newStage(pipeline *Pipeline, view *config.View, isNeeded func([]byte) bool, emit func(change.Change)) *stage {
+func newStage(pipeline *Pipeline, view *config.View, isNeeded func([]byte) bool, emit func(*change.Change)) *stage {
 	s := &stage{
 		stageTables: stageTables{view: view, rows: rowtable.New(rand.Uint64()), minVersion: pipeline.Index},
 		pipeline:    pipeline, index: pipeline.Index, evaluator: view.AcquireEvaluator(), isNeeded: isNeeded, emit: emit,
@@ -92,47 +94,50 @@ func (s *stage) needsFromRow(key []byte) bool {
 }
 
 // receiveChange converts a change of an input to its stored form, and adds it to the transaction.
-func (s *stage) receiveChange(input change.Change) {
+func (s *stage) receiveChange(input *change.Change) {
 	if s.pipeline.err != nil || !s.needsInput(input.Key) {
 		return
 	}
+	kind, value := input.Kind, input.Value
 	switch {
-	case input.Kind != change.KindSet || !s.readsBaseTable(input.Key):
+	case kind != change.KindSet || !s.readsBaseTable(input.Key):
 	case len(s.view.Joins) == 0:
-		input.Value = s.evaluator.ConvertFromRow(input.Value)
+		value = s.evaluator.ConvertFromRow(value)
 	default:
-		input.Value = s.view.ConvertBaseValue(input.Value)
+		value = s.view.ConvertBaseValue(value)
 	}
-	if input.Kind == change.KindSet && s.consumer == nil && s.pipeline.memberPresence.RecordRow(input.Key, input.Value) {
+	if kind == change.KindSet && s.consumer == nil && s.pipeline.memberPresence.RecordRow(input.Key, value) {
 		s.pipeline.hasPresenceChanged = true
 	}
-	if input.Kind == change.KindSet && len(s.view.Joins) == 0 {
+	if kind == change.KindSet && len(s.view.Joins) == 0 {
 		// needsInput has matched the key.
-		row := viewlang.Input{Value: input.Value, Version: input.Index}
+		row := viewlang.Input{Value: value, Version: input.Index}
 		extended, rowError := s.evaluator.EvaluateMatch(s.scratch, input.Key, row, nil)
 		s.reportError(input.Key, rowError)
-		input.Value, s.scratch = s.selectNeeded(extended[len(s.scratch):]), extended
-		if len(input.Value) == 0 {
-			input.Kind = change.KindDelete
+		if value, s.scratch = s.selectNeeded(extended[len(s.scratch):]), extended; len(value) == 0 {
+			kind = change.KindDelete
 		}
 	}
-	s.addPending(input)
+	s.addPending(input, kind, value)
 }
 
-// addPending first applies a full chunk, unless the stage has joins, which need the whole transaction.
-func (s *stage) addPending(input change.Change) {
+// addPending adds input with another kind and value. It first applies a full chunk, unless the stage has joins, which
+// need the whole transaction.
+func (s *stage) addPending(input *change.Change, kind change.Kind, value []byte) {
 	switch {
 	case len(s.view.Joins) == 0:
 		if len(s.pending) >= s.pipeline.ChunkLength || len(s.scratch) > maxChunkBytes {
 			s.applyChunk()
 		}
 	case s.pipeline.isLoading:
-		s.writeInput(&input)
+		s.writeInput(&change.Change{Index: input.Index, Kind: kind, Key: input.Key, Value: value})
 		return
 	default:
-		s.pendingBytes += len(input.Key) + len(input.Value)
+		s.pendingBytes += len(input.Key) + len(value)
 	}
-	s.pending = append(memory.GrowByDoubling(s.pending, 1), input)
+	s.pending = memory.GrowByDoubling(s.pending, 1)[:len(s.pending)+1]
+	added := &s.pending[len(s.pending)-1]
+	added.Index, added.Kind, added.Key, added.Value = input.Index, kind, input.Key, value
 }
 
 // applyChunk applies the pending changes of a stage without joins, and leaves their last transaction unfinished.
@@ -231,8 +236,7 @@ func (s *stage) writeRow(row *rowtable.Cursor, input *change.Change) {
 		s.lastDeleteIndex = input.Index
 	}
 	if p := s.pipeline; !p.isLoading && !p.isRestoring && s.readsBaseTable(input.Key) {
-		input.Slot = s.number
-		p.result.StateChanges = appendChange(p.result.StateChanges, *input)
+		p.result.StateChanges = appendChange(p.result.StateChanges, input, s.number)
 	}
 }
 
@@ -248,11 +252,21 @@ func (s *stage) replaceContribution(fromKey []byte, previous, current viewlang.C
 		s.groups.addDelta(fromKey, current, false)
 	case len(current) == 0:
 		outputKey, _ := previous.Split()
-		s.emit(change.Change{Index: s.index, Kind: change.KindDelete, Key: outputKey})
+		s.emitRow(s.index, outputKey, nil)
 	default:
 		outputKey, value := splitProjection(current)
-		s.emit(change.Change{Index: s.index, Kind: change.KindSet, Key: outputKey, Value: value})
+		s.emitRow(s.index, outputKey, value)
 	}
+}
+
+// emitRow emits a delete if value is empty.
+func (s *stage) emitRow(index freshness.CommitIndex, outputKey, value []byte) {
+	output := &s.emitted
+	if output.Index, output.Kind, output.Key, output.Value = index, change.KindSet, outputKey, value; len(value) == 0 {
+		output.Kind = change.KindDelete
+	}
+	s.emit(output)
+	output.Key, output.Value = nil, nil
 }
 
 func splitProjection(contribution viewlang.Contribution) (outputKey, value []byte) {

@@ -23,5 +23,5 @@ func (p *Pipeline) copyTableStatus(status change.Change) {
 	if !p.isLoading && !p.isRestoring {
 		p.result.StateChanges = p.result.StateChanges.Append(status)
 	}
-	p.appendOutput(status)
+	p.appendOutput(&status)
 }

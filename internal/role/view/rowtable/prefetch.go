@@ -9,6 +9,8 @@ import (
 
 const (
 	cacheLineBytes = 64
+	// newRowBytes is a typical size of a row.
+	newRowBytes = 128
 	// prefetchBatchLength is about the number of cache misses that a core can have outstanding.
 	prefetchBatchLength = 32
 )
@@ -57,13 +59,13 @@ func (p *Prefetcher) Flush() {
 			position = (position + 1) & mask
 		}
 		// A new row will be at the end of the arena.
-		row := arena[len(arena):cap(arena)]
+		row := arena[len(arena):min(len(arena)+newRowBytes, cap(arena))]
 		if index[position] != 0 {
-			row = arena[getOffset(index[position]):]
-			rows[rowCount] = row
+			rows[rowCount] = arena[getOffset(index[position]):]
+			row = rows[rowCount][:min(cacheLineBytes, len(rows[rowCount]))]
 			rowCount++
 		}
-		prefetch.LoadSlice(row[:min(cacheLineBytes, len(row))])
+		prefetch.LoadSlice(row)
 	}
 	for _, row := range rows[:rowCount] {
 		if body, _ := codec.CutBytes(row); len(body) >= cacheLineBytes {
