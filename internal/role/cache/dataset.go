@@ -35,9 +35,10 @@ type dataset struct {
 	isStarted bool
 
 	// These are guarded by the store's lock.
-	_      [cacheLineBytes]byte
-	fills  fillQueue
-	floors floorQueue
+	_         [cacheLineBytes]byte
+	fills     fillQueue
+	floors    floorQueue
+	warmQueue warmQueue
 	// largeCalls are indexed by their keys.
 	largeCalls map[string]*largeCall
 }

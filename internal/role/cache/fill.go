@@ -69,10 +69,11 @@ func (f *fillCall) finalizeOptions() {
 
 // prepareFill sets the lineage of batch, and returns its options. It requires the store's lock.
 func (d *dataset) prepareFill(batch *lookup.Batch, now clock.Time, timeout time.Duration) routing.ReadOptions {
-	windowStart := d.rows.GetWindowStart()
+	windowStart, upstreams := d.rows.GetWindowStart(), d.upstreams.Load()
 	batch.Lineage = d.rows.EncodeLineage()
 	return routing.ReadOptions{
-		Peers: d.upstreams.Load().peers, HedgeDelay: hedgeDelay, Timeout: timeout, MaxReplies: maxUpstreamReplies,
+		Peers: upstreams.peers, RemotePeerCount: upstreams.remotePeerCount,
+		HedgeDelay: hedgeDelay, Timeout: timeout, MaxReplies: maxUpstreamReplies,
 		IsFinal: func(item *lookup.Item) bool {
 			return item.AsOf >= windowStart || d.findVerifiedMoment(item.AsOf).ComputeAge(now) <= d.getBudget()
 		},

@@ -99,9 +99,10 @@ func (p *pendingRead) forwardGroup(route *cacheRoute, items []*lookup.Item, batc
 	for _, item := range items {
 		batch.AddRepeatedKey(item, item.Floor)
 	}
-	// After a refusal, a second cache of the group is worth asking; another region would only delay it.
+	// After a refusal, a second cache of the group is worth asking. Another region takes the excess of an overload.
 	p.cache.pool.Read(p.cache.ctx, batch, listItemIndexes(batch), &routing.ReadOptions{
-		Peers: route.peers, HedgeDelay: forwardHedgeDelay, Timeout: batch.Timeout, MaxReplies: min(max(route.groupPeerCount, 1), 2),
+		Peers: route.peers, RemotePeerCount: len(route.peers) - route.groupPeerCount,
+		HedgeDelay: forwardHedgeDelay, Timeout: batch.Timeout, MaxReplies: min(max(route.groupPeerCount, 1), 2),
 	})
 	reserveReply(batch)
 	var table *tableRoute

@@ -59,6 +59,13 @@ func (r surveyResult) isConclusive(now clock.Time) bool {
 	return len(r.peers) > 0 || r.conclusiveUntil != 0 && now < r.conclusiveUntil
 }
 
+// publishSurvey also tells callers that prefer another cache while this one passes their reads on.
+func (d *dataset) publishSurvey(result surveyResult) {
+	if d.survey.result.Store(result); d.view == nil {
+		d.cache.env.Admission.SetCatchingUp(len(result.peers) > 0)
+	}
+}
+
 // usesPeers is false for a view whose rows the cache can compute from their inputs.
 func (d *dataset) usesPeers() bool { return d.view == nil || !d.view.CanEscalate }
 
@@ -76,7 +83,7 @@ func (d *dataset) watchLag() {
 		margin := d.computeLagMargin(d.cache.env.Clock.Now())
 		if margin < 0 {
 			d.surveyPeers()
-			d.survey.result.Store(surveyResult{})
+			d.publishSurvey(surveyResult{})
 			continue
 		}
 		select {
@@ -108,7 +115,7 @@ func (d *dataset) surveyPeers() {
 				sleepDuration = min(delay, concludesAt.Sub(now))
 			}
 		}
-		d.survey.result.Store(result)
+		d.publishSurvey(result)
 		if !watch.Sleep(d.ctx, sleepDuration) {
 			return
 		}
@@ -143,7 +150,7 @@ func (d *dataset) pollPeers() (result surveyResult) {
 				return
 			}
 			if peers[i] = peer; len(d.survey.result.Load().peers) == 0 {
-				d.survey.result.Store(surveyResult{peers: []*routing.Peer{peer}})
+				d.publishSurvey(surveyResult{peers: []*routing.Peer{peer}})
 			}
 		})
 	}

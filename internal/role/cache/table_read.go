@@ -40,6 +40,8 @@ type tableRead struct {
 	hasDelegated  bool
 	// hasWaitedForTable says that the read has waited for an outdated table.
 	hasWaitedForTable bool
+	// wasPostponed says that it has been in the warmQueue.
+	wasPostponed bool
 	// hasLargeValue says that a shared fill has no room for one of the keys.
 	hasLargeValue bool
 	cause         failure
@@ -92,7 +94,7 @@ func (t *tableRead) takeAction() {
 		t.requiredIndex = freshness.MaxCommitIndex
 		d.floors.addRead(t)
 	case actionFill:
-		if !d.queueFills(t) {
+		if !d.postponeFill(t) && !d.queueFills(t) {
 			next = actionFinish
 		}
 	}
@@ -267,7 +269,7 @@ func (t *tableRead) release() {
 	if cap(t.arena.Storage)+cap(t.rows.inputs.Arena.Storage) > maxPooledBytes {
 		t.arena, t.rows = lookup.Arena{}, rowComputation{}
 	}
-	t.hasDelegated, t.hasWaitedForTable = false, false
+	t.hasDelegated, t.hasWaitedForTable, t.wasPostponed = false, false, false
 	t.tableState, t.tasks, t.hasEscalated, t.hasLargeValue, t.cause = tableState{}, t.tasks[:0], false, false, failure{}
 }
 

@@ -28,19 +28,34 @@ type upstreamList struct {
 	nodes []topology.Node
 	// peers are those of nodes, in the order in which a fill asks them.
 	peers []*routing.Peer
+	// The last remotePeerCount of peers are in other regions.
+	remotePeerCount int
+}
+
+func newUpstreamList(nodes []topology.Node, peers []*routing.Peer, region string) *upstreamList {
+	list := &upstreamList{nodes: nodes, peers: peers}
+	for _, peer := range slices.Backward(peers[min(1, len(peers)):]) {
+		isPeer := func(node topology.Node) bool { return node.NodeAddress == peer.Address }
+		if nodes[slices.IndexFunc(nodes, isPeer)].Region == region {
+			break
+		}
+		list.remotePeerCount++
+	}
+	return list
 }
 
 // listUpstreams puts local nodes first, and within a region those that hold no more than the cache's slots.
 func (c *Cache) listUpstreams(current *layout, role topology.Role) *upstreamList {
 	self := current.self
-	list := &upstreamList{nodes: stream.OrderByPreference(current.placement, self, current.placement.ListHolders(role, self.Slots))}
-	slices.SortStableFunc(list.nodes, func(a, b topology.Node) int {
+	nodes := stream.OrderByPreference(current.placement, self, current.placement.ListHolders(role, self.Slots))
+	slices.SortStableFunc(nodes, func(a, b topology.Node) int {
 		return computeTier(a, self.Region, self.Slots) - computeTier(b, self.Region, self.Slots)
 	})
-	for _, node := range list.nodes {
-		list.peers = append(list.peers, c.pool.GetPeer(node.NodeAddress))
+	var peers []*routing.Peer
+	for _, node := range nodes {
+		peers = append(peers, c.pool.GetPeer(node.NodeAddress))
 	}
-	return list
+	return newUpstreamList(nodes, peers, self.Region)
 }
 
 // computeTier is equal for upstreams that are interchangeable, and lower for better ones.
@@ -98,7 +113,8 @@ func (d *dataset) measureUpstreams(timeout time.Duration) freshness.CommitIndex 
 	if len(positions) == 0 {
 		return 0
 	}
-	d.upstreams.CompareAndSwap(list, &upstreamList{nodes: list.nodes, peers: slices.Concat(covered, behind, unmeasured, silent)})
+	peers := slices.Concat(covered, behind, unmeasured, silent)
+	d.upstreams.CompareAndSwap(list, newUpstreamList(list.nodes, peers, env.Self.Region))
 	if len(covered) > 0 {
 		positions = slices.DeleteFunc(positions, func(position freshness.CommitIndex) bool { return position < windowStart })
 	}

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// Two checkpoints are minCheckpointInterval apart, or checkpointCostDivisor times the duration of a scan.
-	minCheckpointInterval = 10 * time.Second
-	checkpointCostDivisor = 500
+	// Two checkpoints are minCheckpointInterval apart, or checkpointDelayPerEntry for each entry, which is about 500
+	// times their cost.
+	minCheckpointInterval   = 10 * time.Second
+	checkpointDelayPerEntry = 50 * time.Microsecond
 	// A checkpoint is due once 1/checkpointChangeDivisor of the entries are new, or a partition is.
 	checkpointChangeDivisor = 10
 	// scanPartEntryCount bounds how long a scan holds the store's lock, to about 0.1 ms.
@@ -68,7 +69,7 @@ type checkpointer struct {
 
 // saveCheckpoint does nothing while the entries have hardly changed. It returns the delay before the next call.
 func (p *checkpointer) saveCheckpoint(ctx context.Context) time.Duration {
-	env, current, startedAt := p.cache.env, p.cache.layout.Load(), time.Now()
+	env, current := p.cache.env, p.cache.layout.Load()
 	statistics := current.store.GetStatistics()
 	newEntryCount := statistics.EntryCount + statistics.EvictionCount - p.saved.EntryCount - p.saved.EvictionCount
 	if newEntryCount <= statistics.EntryCount/checkpointChangeDivisor &&
@@ -77,7 +78,6 @@ func (p *checkpointer) saveCheckpoint(ctx context.Context) time.Duration {
 		return minCheckpointInterval
 	}
 	encoded := current.listHotKeys(keyspace.AllSlots).Encode()
-	delay := max(minCheckpointInterval, checkpointCostDivisor*time.Since(startedAt))
 	for _, node := range current.listCheckpointNodes() {
 		err := hotkeys.Save(ctx, env.Endpoint, node, encoded)
 		if err == nil {
@@ -86,5 +86,5 @@ func (p *checkpointer) saveCheckpoint(ctx context.Context) time.Duration {
 		}
 		env.Logger.Debug("cannot save the hot keys", "replica", node.Name, "error", err)
 	}
-	return delay
+	return max(minCheckpointInterval, time.Duration(statistics.EntryCount)*checkpointDelayPerEntry)
 }

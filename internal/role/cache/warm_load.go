@@ -2,7 +2,9 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,7 +16,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/hotkeys"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -27,11 +28,13 @@ const (
 	warmupBytesPerSecond = 64 << 20
 	// warmupEntryBytes is about the memory of an entry beside its key and value.
 	warmupEntryBytes = 36
-	// A fill that no upstream has answered is tried maxWarmupAttempts times, after warmupRetryDelay. The warm-up of
-	// its dataset then ends.
+	// A fill that no upstream has answered is tried maxWarmupAttempts times, after warmupRetryDelay. The rest of its
+	// dataset's tier is then skipped.
 	maxWarmupAttempts = 20
 	warmupRetryDelay  = 50 * time.Millisecond
 )
+
+var errNoUpstream = errors.New("the dataset has no stream, or no upstream that answers")
 
 // keyLoader fills the keys of some lists. They are ordinary fills, which the window joins to the stream, but sorted,
 // so that a replica reads adjacent rows, and on connections of their own.
@@ -52,31 +55,22 @@ func newKeyLoader(c *Cache, current *layout) *keyLoader {
 
 func (l *keyLoader) close() { l.pool.Close() }
 
-// loadLists loads the most popular keys first, until the loaded entries would fill the cache.
-func (l *keyLoader) loadLists(ctx context.Context, lists []sourcedList) {
-	hasFailed := map[*dataset]*atomic.Bool{}
+// loadTier ends early once the loaded entries would fill the cache.
+func (l *keyLoader) loadTier(ctx context.Context, lists []sourcedList, tier int) {
+	keysByDataset := l.groupKeys(lists, tier)
 	for _, d := range l.layout.datasets {
-		hasFailed[d] = &atomic.Bool{}
-	}
-	var calls errgroup.Group
-	calls.SetLimit(maxWarmupCalls)
-	for tier := range hotkeys.TierCount {
-		keysByDataset := l.groupKeys(lists, tier)
-		for _, d := range l.layout.datasets {
-			for keys := range slices.Chunk(keysByDataset[d], warmupCallKeys) {
-				if ctx.Err() != nil || hasFailed[d].Load() || l.isCacheFull() {
-					break
-				}
-				calls.Go(func() error {
-					if !l.loadKeys(ctx, d, keys) {
-						hasFailed[d].Store(true)
-					}
-					return nil
-				})
+		calls, callCtx := errgroup.WithContext(ctx)
+		calls.SetLimit(maxWarmupCalls)
+		for keys := range slices.Chunk(keysByDataset[d], warmupCallKeys) {
+			if callCtx.Err() != nil || l.isCacheFull() {
+				break
 			}
+			calls.Go(func() error { return l.loadKeys(callCtx, d, keys) })
+		}
+		if err := calls.Wait(); err != nil {
+			l.cache.env.Logger.Info("some hot keys were not loaded", "dataset", d.getLabel(), "error", err)
 		}
 	}
-	_ = calls.Wait() // No call returns an error.
 }
 
 func (l *keyLoader) isCacheFull() bool {
@@ -102,16 +96,15 @@ func (l *keyLoader) groupKeys(lists []sourcedList, tier int) map[*dataset][][]by
 	return keysByDataset
 }
 
-// loadKeys reports false if the dataset has no stream, or no upstream that answers.
-func (l *keyLoader) loadKeys(ctx context.Context, d *dataset, keys [][]byte) bool {
+func (l *keyLoader) loadKeys(ctx context.Context, d *dataset, keys [][]byte) error {
 	for failureCount := 0; len(keys) > 0; {
 		if doneCount := l.fillKeys(ctx, d, keys); doneCount > 0 {
 			keys = keys[doneCount:]
 		} else if failureCount++; failureCount == maxWarmupAttempts || !watch.Sleep(ctx, warmupRetryDelay) {
-			return false
+			return cmp.Or(ctx.Err(), errNoUpstream)
 		}
 	}
-	return true
+	return nil
 }
 
 // fillKeys makes one fill, and returns how many of the first keys need no other.

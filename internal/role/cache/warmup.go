@@ -98,7 +98,12 @@ func (c *Cache) reportScopeChange() { watch.SendSignal(c.scopeChanges) }
 func (c *Cache) warmUp(current *layout, previous *topology.Map) {
 	base := current.getBaseDataset()
 	ctx, cancel := context.WithTimeout(base.ctx, warmupTimeout)
+	var limiter sync.WaitGroup
+	defer limiter.Wait()
 	defer cancel()
+	limitCtx, endLimit := context.WithCancel(ctx)
+	defer endLimit()
+	limiter.Go(func() { base.limitFills(limitCtx) })
 	startedAt, lists := time.Now(), c.collectLists(ctx, current, previous)
 	if len(lists) == 0 {
 		return
@@ -111,8 +116,15 @@ func (c *Cache) warmUp(current *layout, previous *topology.Map) {
 			partitionCount += base.loadPartitions(ctx, list.Partitions, list.holders)
 		}
 	})
-	loader.loadLists(ctx, lists)
-	transfers.Wait()
+	for tier := range hotkeys.TierCount {
+		loader.loadTier(ctx, lists, tier)
+		// A partition gives more hits for its cost than any but the most popular keys.
+		transfers.Wait()
+		if tier == 0 {
+			c.env.Logger.Info("DEBUG first tier", "partition_count", partitionCount, "key_count", loader.keyCount.Load(), "duration", time.Since(startedAt), "listed", len(lists[0].Partitions))
+		}
+		endLimit()
+	}
 	c.env.Logger.Info("warmed up", "partition_count", partitionCount, "key_count", loader.keyCount.Load(),
 		"duration", time.Since(startedAt).Round(time.Millisecond))
 }
