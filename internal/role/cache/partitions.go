@@ -27,6 +27,8 @@ const (
 	// maxLoadCount partitions are loaded at a time, each from the first of maxLoadReplicas replicas that sends it.
 	maxLoadCount    = 4
 	maxLoadReplicas = 2
+	// maxWarmupLoadCount keeps the sender busy while loads wait for the stream to reach their index.
+	maxWarmupLoadCount = 32
 	// transferTimeout covers one sender's queue, its reply, and the stream's arrival at the reply's index.
 	transferTimeout = 4 * time.Second
 )
@@ -56,7 +58,7 @@ func (d *dataset) choosePartitions() {
 		select {
 		case <-d.ctx.Done():
 		case <-d.planSignals:
-			d.transferPartitions(d.ctx, d.rows.PlanPartitions(), nil)
+			d.transferPartitions(d.ctx, d.rows.PlanPartitions(), nil, maxLoadCount)
 		}
 	}
 }
@@ -71,15 +73,15 @@ func (d *dataset) loadPartitions(
 		// A partition may have grown since.
 		partitions[i].ByteCount *= 2
 	}
-	return d.transferPartitions(ctx, partitions, caches)
+	return d.transferPartitions(ctx, partitions, caches, maxWarmupLoadCount)
 }
 
 // transferPartitions is loadPartitions for the largest acceptable sizes.
 func (d *dataset) transferPartitions(
-	ctx context.Context, partitions []rowcache.PartitionInfo, caches []topology.Node,
+	ctx context.Context, partitions []rowcache.PartitionInfo, caches []topology.Node, concurrency int,
 ) int {
 	var loads errgroup.Group
-	loads.SetLimit(maxLoadCount)
+	loads.SetLimit(concurrency)
 	var loadedCount atomic.Int64
 	for _, info := range partitions {
 		// The stream keeps no other partition up to date.

@@ -120,9 +120,6 @@ func (c *Cache) warmUp(current *layout, previous *topology.Map) {
 		loader.loadTier(ctx, lists, tier)
 		// A partition gives more hits for its cost than any but the most popular keys.
 		transfers.Wait()
-		if tier == 0 {
-			c.env.Logger.Info("DEBUG first tier", "partition_count", partitionCount, "key_count", loader.keyCount.Load(), "duration", time.Since(startedAt), "listed", len(lists[0].Partitions))
-		}
 		endLimit()
 	}
 	c.env.Logger.Info("warmed up", "partition_count", partitionCount, "key_count", loader.keyCount.Load(),
