@@ -61,3 +61,28 @@ The filter has a fixed size and is never cleared. Past about 25 M distinct keys 
 cache miss for each write.
 
 Large written rows now get unused memory too ([run-to-completion.md](run-to-completion.md#single-changes)).
+
+## Sorted reads and the disk
+**Problem.** Point reads were 83% of a cold replica's time, and 35% only opened table iterators. The keys of a fill were also read one
+after another, so a replica whose tables were not in the page cache took a disk latency for each.
+
+`BenchmarkFill`: 2 M rows after 1 M overwrites, none in the row cache, tables in the page cache. Old and new ran side by side on a busy machine. Microseconds per key:
+
+| Keys of one fill | `Get` for each | one iterator for all, one run | chosen |
+| --- | --- | --- | --- |
+| 4 of one shop | 11.1, 11.3 | 13.3 | 11.0 |
+| 10 of one shop | 10.7, 11.0 | 15.4 | 9.9 |
+| 256 of 32 shops | 10.3, 11.2 | 19.9 | 9.8, 10.2 |
+| 512 of all rows | 10.2, 10.9 | | 10.6, 10.2 |
+| 512 of 5,120 adjacent rows | 7.3, 7.2 | 5.4 | 5.0, 4.8 |
+| 512 of 1,280 adjacent rows | 4.7, 4.6 | | 2.9, 3.0 |
+| 10, all in the row cache | 0.22 | | 0.21 |
+
+The wrong guess came back: one iterator for every fill. It seeks in every level, so it reads the old version's block too, and it starts Pebble's read-ahead.
+Block reads were 74% of its time. It wins only where keys share blocks. So a fill's keys are sorted, and an iterator is used for 32 or more of one hash tag, until it reads over
+3 KiB from files for each key. A first version measured all block bytes, which include a filter for each seek, and so never kept the iterator.
+
+A fill in which two keys, and a quarter of all so far, took 80 us divides the rest among 16 goroutines. With a simulated 1 ms for each read, 100 keys take under 20 ms
+(`TestDiskReadsOfOneFillOverlap`). That was not measured on a real cold disk. On a saturated core, stalls also trigger it, for no gain.
+
+Not built: a reader that keeps each table open and goes level by level. It would save the third of a sparse read that opens tables.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
@@ -43,6 +44,8 @@ func fetchHTTPStatusCode(ctx context.Context, n localcluster.ManifestNode, path 
 // expectNoStockRefusal reads from cache alone during steps, over the Redis protocol and HTTP. A failed connection
 // counts as no reply.
 func (r *run) expectNoStockRefusal(label string, cache localcluster.ManifestNode, steps func()) {
+	// The client would log each failed dial.
+	logging.Disable()
 	client := redis.NewClient(&redis.Options{Addr: cache.RESPAddress, MaxRetries: -1, DialerRetries: 1})
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
