@@ -84,6 +84,39 @@ Streams and wakeups are 14% of a builder, and `card` costs it nothing. No defaul
 | No `sku_sales` of its own, as a bound for sharing it with `best_sellers` | -20%, -16% | not built: a change of `best_sellers` would refuse `sku_sales` |
 | All that were kept | -11%, -14%, -10% | |
 
+## Fifth pass, toward 2 µs a write
+The method is that of the fourth pass: builders with different binaries follow one stream of 30,000 writes/s of the mix, with 1 M keys, on four cores
+that also run the cluster and the load. The earlier binary takes 10.7 to 14.2 µs a write there, and 8.3 on a quiet machine.
+
+| change | CPU time against the line above, in each run | outcome |
+| --- | --- | --- |
+| One pass validates a row and finds its members. Numbers of up to 12 and 6 digits are an `int64`. A write reuses its lookup. A batch writes its rows, and then its groups. A group of up to 2 KiB keeps its entries in its own row. | -34%, -34% | kept; not measured apart |
+| Conditions and arithmetic on short scalars allocate nothing, and entries omit the table's name | -7% | kept |
+| Both evaluations of a row share its joined rows, and the scanner makes fewer calls | -3%; -19% on `listing` | kept |
+| Values and changes stay in registers | -2% | kept |
+| All that were kept, against the earlier binary | 12.8 to 7.5, 13.0 to 7.7, 13.6 to 7.9 µs | |
+| Huge pages for the whole heap | -3% | not kept |
+| Changes applied every 100 ms | -5% | not kept: reads with a floor would wait |
+| A profile-guided build | +1% | not kept |
+
+`BenchmarkOtherViews`, µs a change at 200,000 rows, in three runs of both binaries at once:
+
+| | `sold_out` | `listing` | `brand_prices` | `cheapest` | `product_price` |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1.7, 1.5, 1.4 | 9.2, 8.2, 7.0 | 19, 24, 25 | 7.3, 8.8, 9.5 | 6.4, 6.9, 6.9 |
+| After | 0.7, 0.9, 0.9 | 6.3, 5.8, 6.1 | 15, 17, 17 | 6.1, 6.0, 6.9 | 3.8, 4.2, 3.3 |
+
+That is 1.7 times less, and the target needs 4. Two guesses were wrong. I expected small batches on a cold core to cost much, and they do not. I also expected a
+scanner of our own to validate faster than the library. It only saves the further passes, so `card`, which reads no member, stays at 0.25 to 0.3 µs a row in a cache.
+
+The profile is now flat, and follows memory: removing one stall on a store moved it to the next instruction. Groups are 40%, evaluation 20%, rows 17%, and streams with the
+runtime 18%. A write has 1.7 stages, and each misses in two hash tables, and often in the ordered entries. Not built, with estimated gains:
+- `sku_sales` computed once: 17%. A stage below another view keeps known fields, boundaries and failed scopes that its own stream does not carry.
+- Only the head of a large top-k kept in order: 11%. A refill needs the group's other members, which the rows do not index.
+- A bit in a cache's entry that says its value is JSON: 0.17 µs of a `card`.
+
+The stored contribution of a sum has a new form, so the view state has format 2. Format 1 still opens, and a rollback rebuilds the views.
+
 ## Memory
 Rows cost 87 to 125 B each in the heap. Go's default would let garbage double that, so a builder's GC percentage is 25.
 The arenas hold no pointers, and the leaves two for each kilobyte, so marking stays cheap.

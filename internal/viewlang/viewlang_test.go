@@ -193,7 +193,7 @@ func TestRankOrderMatchesValueOrder(t *testing.T) {
 			ranks[i], err = new(ranker).appendRank(nil, values[i], rankOrder{valueType: jsonType, isDescending: isDescending})
 			require.NoError(t, err)
 		}
-		expected := int(values[0].kind - values[1].kind)
+		expected := int(values[0].kind) - int(values[1].kind)
 		if expected == 0 && values[0].kind == jsonNumber {
 			expected = mustParseRatio(t, values[0].text).Cmp(mustParseRatio(t, values[1].text))
 		} else if expected == 0 {
