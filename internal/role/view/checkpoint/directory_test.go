@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -150,4 +151,16 @@ func FuzzRecover(f *testing.F) {
 		position, err := d.Recover(t.Context(), mapLoader{})
 		require.True(t, err == nil || position == 0)
 	})
+}
+
+func TestOnlySupportedFormatsOpen(t *testing.T) {
+	for version, isSupported := range map[int]bool{minFormatVersion: true, formatVersion + 1: false} {
+		directory := NewDirectory(vfs.NewMem(), "/", "view")
+		file, err := directory.fileSystem.Create(directory.getFilePath(1, logSuffix), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		writer := &recordWriter{file: file, records: record.NewWriter(file)}
+		require.NoError(t, writer.writeRecord(directory.formatHeader(version)))
+		_, err = directory.openFile(1, logSuffix)
+		require.Equal(t, isSupported, err == nil, "version=%d error=%v", version, err)
+	}
 }

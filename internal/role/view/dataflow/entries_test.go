@@ -1,0 +1,46 @@
+package dataflow_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+// Each group outgrows its own row, is emptied, and grows again.
+func TestGroupKeepsItsOrderAtEverySize(t *testing.T) {
+	const groupCount, rowCount, stepCount, limit = 3, 900, 3000, 150
+	const header = "\n  v: {from: 't:<g>:<id>', key: 'v:<g>', members: {row: number}, "
+	top := newViewHarness(t, header+fmt.Sprintf("top: {limit: %d, by: row, order: ascending}}", limit))
+	extremes := newViewHarness(t, header+"aggregate: {low: min(row), high: max(row)}}")
+	random, index := rand.New(rand.NewPCG(1, 1)), freshness.CommitIndex(1)
+	groups := [groupCount]map[int]int{{}, {}, {}}
+	for step := range 3 * stepCount {
+		id, value := random.IntN(rowCount), random.IntN(1000)
+		isDelete := step/stepCount == 1 || random.IntN(10) == 0
+		if step/stepCount == 1 {
+			id = step % rowCount
+		}
+		group, text := groups[id%groupCount], ""
+		if delete(group, id); !isDelete {
+			group[id], text = value, strconv.Itoa(value)
+		}
+		index++
+		expectedTop, expectedExtremes := "", ""
+		if values := slices.Sorted(maps.Values(group)); len(values) > 0 {
+			expectedTop = strings.ReplaceAll(fmt.Sprint(values[:min(limit, len(values))]), " ", ",")
+			expectedExtremes = fmt.Sprintf(`{"low":%d,"high":%d}`, values[0], values[len(values)-1])
+		}
+		for h, expected := range map[*harness]string{top: expectedTop, extremes: expectedExtremes} {
+			h.writeRows(t, index, fmt.Sprintf("t:%d:%d", id%groupCount, id), text)
+			require.Equal(t, expected, h.readRow(fmt.Sprintf("v:%d", id%groupCount)), "step=%d", step)
+		}
+	}
+}
