@@ -22,12 +22,18 @@ const (
 // selectPace returns the pace that the readers and the subscribers of this node need.
 func (s *subscription) selectPace(now clock.Time) freshness.Pace {
 	pace := s.Tracker.GetPace(now)
-	// A node that relays changes must have them before a reader demands one.
-	isRelay := s.Request.NeedsEveryTick && s.host.Self.Role != topology.RoleCache
-	if needed := freshness.SelectPace(s.budget); isRelay || needed == freshness.PaceTight {
+	if needed := freshness.SelectPace(s.budget); s.isRelay || needed == freshness.PaceTight {
 		return max(pace, needed)
 	}
 	return pace
+}
+
+// isRegionalRelay reports whether this node passes the changes on to its region. It must have them before a reader
+// demands one, because its own upstream can be distant.
+func (f *Follower) isRegionalRelay() bool {
+	role, placement := f.host.Self.Role, f.host.Topology.Load()
+	followsGateway := role != topology.RoleGateway && placement != nil && placement.HasRole(topology.RoleGateway)
+	return f.Request.NeedsEveryTick && role != topology.RoleCache && !followsGateway
 }
 
 func (s *subscription) sendProbe(demandedIndex freshness.CommitIndex) error {

@@ -54,6 +54,14 @@ func (s *publication) computeSchedule(pace freshness.Pace) schedule {
 	return computed
 }
 
+// selectTick returns the interval after a read of the log.
+func (s schedule) selectTick(hasChanges bool) time.Duration {
+	if hasChanges {
+		return max(s.tick, s.changeInterval)
+	}
+	return s.tick
+}
+
 // watermarkPacer selects the watermarks that cause a frame. It counts in their own time, because a timer at each hop
 // would add an interval of age at each hop.
 type watermarkPacer struct {
@@ -73,7 +81,8 @@ func (p *watermarkPacer) observeMoment(moment freshness.Moment, interval time.Du
 func (s *publication) sendUpdates(ctx context.Context) error {
 	timer := time.NewTimer(keepAliveInterval)
 	defer timer.Stop()
-	var keepAliveAt, tickAt time.Time
+	// A watermark that is due waits only until firstTickAt.
+	var keepAliveAt, tickAt, firstTickAt time.Time
 	var watermarks watermarkPacer
 	for pending := &s.pending; ctx.Err() == nil; {
 		// A feed that was replaced or withdrawn stops being served.
@@ -92,8 +101,11 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 		planned := s.computeSchedule(probe.pace)
 		watermarks.observeMoment(progress.GetNominalMoment(), planned.watermarkInterval)
 		// Waiting before a frame, and not after one, spares a stream with few changes a wakeup.
-		if hasAdvanced && !isDemanded && !watermarks.isDue && time.Now().Before(tickAt) {
-			if planned.skipsTimer && tickAt.Before(keepAliveAt) {
+		if watermarks.isDue && firstTickAt.Before(tickAt) {
+			tickAt = firstTickAt
+		}
+		if hasAdvanced && !isDemanded && time.Now().Before(tickAt) {
+			if planned.skipsTimer && !watermarks.isDue && tickAt.Before(keepAliveAt) {
 				waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)
 			} else {
 				waitForEvent(ctx, timer, tickAt, watermarkChanged, demandChanged)
@@ -115,10 +127,8 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 			watermarks.isDue, keepAliveAt = false, time.Now().Add(keepAliveInterval)
 		}
 		if hasAdvanced && !isBehind {
-			if byteCount > 0 {
-				planned.tick = max(planned.tick, planned.changeInterval)
-			}
-			tickAt = time.Now().Add(watch.ComputeTickDelay(s.Name, planned.tick))
+			firstTickAt = time.Now().Add(watch.ComputeTickDelay(s.Name, frameInterval))
+			tickAt = time.Now().Add(watch.ComputeTickDelay(s.Name, planned.selectTick(byteCount > 0)))
 		}
 		if !isBehind {
 			waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)

@@ -28,8 +28,9 @@ const (
 	maxLogTailBytes = 2 << 10
 	// logPermissions exclude other users, because a log can quote a row.
 	logPermissions = 0o640
-	// oversubscribedTimerSlack keeps the Go runtime's monitor thread, which sleeps 20 µs at a time, from taking a fifth of the CPU time.
-	oversubscribedTimerSlack = time.Millisecond
+	// timerSlack keeps the Go runtime's monitor thread, which sleeps 20 µs at a time after each file operation, from
+	// taking an eighth of the CPU time. A cache has none of those (journal/idle-cost.md).
+	timerSlack = time.Millisecond
 )
 
 // launcher starts children that end with this process. Each reads a pipe that closes when this
@@ -112,8 +113,8 @@ func (l *launcher) startProcess(node topology.Node, arguments []string, logFile 
 	command.Stdin, command.Stdout, command.Stderr = l.pipeReader, output, output
 	started := make(chan error)
 	l.calls <- func() {
-		if l.nodeCount >= manyNodes && node.Role != topology.RoleSource && node.Role != topology.RoleGateway && !node.IsHead {
-			setTimerSlack(oversubscribedTimerSlack)
+		if node.Role != topology.RoleCache || l.nodeCount >= manyNodes {
+			setTimerSlack(timerSlack)
 			defer setTimerSlack(0)
 		}
 		started <- command.Start()

@@ -68,7 +68,7 @@ func TestCacheNeverReturnsToSettingsBeforeThoseItConfirmed(t *testing.T) {
 				}
 
 				c.startNodesWithFaults("source")
-				c.waitForVersions(versions, "cache")
+				c.waitForVersions(versions, "source", "cache")
 				// The cache was ready with an unverified age, which gives no fresh answer.
 				require.Eventually(t, func() bool { return c.fetchStatus("cache").IsCurrent() }, time.Second,
 					20*time.Millisecond)

@@ -88,7 +88,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { s.watchAssignments(ctx) })
-	wire.AcceptConnections(ctx, delivery.NewListener(listener, s.env.Clock, s.startedAt, &s.env.ReplyMemory, s.countDrop), s.connections, s.serveSocket)
+	swept := delivery.NewListener(listener, s.env.Clock, s.startedAt, &s.env.ReplyMemory, s.countDrop)
+	swept.NodeName = s.env.Self.Name
+	wire.AcceptConnections(ctx, swept, s.connections, s.serveSocket)
 }
 
 func (s *Server) serveSocket(ctx context.Context, accepted net.Conn) {

@@ -7,11 +7,13 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
-// paceDuration is how long after a read its stream keeps the pace that the read has needed.
-const paceDuration = time.Minute
+// paceDurations holds how long after a read its stream keeps the pace that the read has needed. A read that raises
+// the pace to freshness.PaceTight can have to wait, so that one lasts longer.
+var paceDurations = [...]time.Duration{freshness.PaceRead: 10 * time.Second, freshness.PaceTight: time.Minute}
 
 func (d *dataset) requestPace(budget time.Duration, now clock.Time) {
-	d.rows.Tracker.RequestPace(freshness.SelectPace(budget), now, paceDuration)
+	pace := freshness.SelectPace(budget)
+	d.rows.Tracker.RequestPace(pace, now, paceDurations[pace])
 }
 
 // awaitsTightPace reports whether the read's budget has just raised the pace, and no watermark of that has arrived.

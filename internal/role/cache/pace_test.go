@@ -31,7 +31,7 @@ func TestFirstReadWithTightBudgetWaitsForItsPace(t *testing.T) {
 			require.Equal(t, i == 0, answer.latency > 0)
 			time.Sleep(7 * time.Millisecond)
 		}
-		time.Sleep(paceDuration)
+		time.Sleep(paceDurations[freshness.PaceTight])
 		require.Equal(t, freshness.PaceIdle, tracker.GetPace(nodeClock.Now()))
 	})
 }

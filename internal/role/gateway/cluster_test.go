@@ -27,7 +27,7 @@ import (
 
 const (
 	commitInterval    = 5 * time.Millisecond
-	tightPaceDuration = time.Minute
+	tightPaceDuration = 80 * time.Second
 )
 
 // cluster has two regions, 60 ms apart, of two gateways each. The first also has the source, a head and the caches.

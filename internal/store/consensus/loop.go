@@ -116,7 +116,9 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgApp && !n.admitAppend(message) {
 		return
 	}
-	n.restrictOutgoing(message)
+	if n.restrictOutgoing(message); message.GetType() == raftpb.MsgAppResp && n.isRepeatedAcknowledgement(message) {
+		return
+	}
 	switch message.GetType() {
 	case raftpb.MsgPreVoteResp:
 		n.attachCommitHint(message)

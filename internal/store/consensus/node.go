@@ -87,9 +87,12 @@ type Node struct {
 	raft *raft.RawNode
 	log  *raftlog.Log
 	// tickCount is the loop's clock. It stands still while the process is stalled.
-	tickCount    int
-	delaySampler delaySampler
-	delayMeter   delayMeter
+	tickCount int
+	// lastAcknowledgement was sent at acknowledgementTick.
+	lastAcknowledgement acknowledgement
+	acknowledgementTick int
+	delaySampler        delaySampler
+	delayMeter          delayMeter
 	// membership is the one that raft uses.
 	membership *membership
 	// applied is the last entry that the state machine has finished.

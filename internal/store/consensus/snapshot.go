@@ -136,6 +136,12 @@ func (s *snapshotTransfers) sendSnapshot(ctx context.Context, target *peer, requ
 	err = conn.Write(kindSnapshotStart, func(buffer []byte) []byte {
 		return encodeRaftMessage(message)(codec.AppendUint(codec.AppendUint(buffer, s.node.incarnation), rows.GetIndex()))
 	})
+	// A failed read closes conn, so the transfer ends with the receiver's, and the next one starts within shortageTimeout.
+	outcomes := make(chan error, 1)
+	s.node.goroutines.Go(func() {
+		_, _, err := conn.ReadKnownFrame(lastKind)
+		outcomes <- err
+	})
 	sentIndex.Store(state.Index)
 	entries := &entrySender{node: s.node, conn: conn, sentIndex: sentIndex}
 	if err == nil {
@@ -152,8 +158,7 @@ func (s *snapshotTransfers) sendSnapshot(ctx context.Context, target *peer, requ
 			}
 		}
 	})
-	_, _, err = conn.ReadKnownFrame(lastKind)
-	return err
+	return <-outcomes
 }
 
 // entrySender sends the log that follows a snapshot.

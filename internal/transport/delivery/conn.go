@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -194,7 +195,7 @@ func (c *Conn) WaitUntilWritable() error {
 		return nil
 	}
 	_ = c.SetWriteDeadline(time.Now().Add(stallTimeout))
-	err := c.raw.Write(func(fd uintptr) (isDone bool) { return hasEvents(fd, unix.POLLOUT) })
+	err := c.raw.Write(func(fd uintptr) (isDone bool) { return descriptors.HasEvents(int32(fd), unix.POLLOUT) })
 	if _ = c.SetWriteDeadline(time.Time{}); errors.Is(err, os.ErrDeadlineExceeded) {
 		c.dropConnection(DropUnreadReply)
 	}

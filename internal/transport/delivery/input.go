@@ -12,6 +12,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/transport/admission"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -139,17 +140,8 @@ func (c *Conn) HasPeerClosed() bool {
 		return c.hasInputEnded.Load() || c.isAborted.Load()
 	}
 	var hasEnded bool
-	err := c.raw.Control(func(fd uintptr) { hasEnded = hasEvents(fd, endEvents) })
+	err := c.raw.Control(func(fd uintptr) { hasEnded = descriptors.HasEvents(int32(fd), endEvents) })
 	return err != nil || hasEnded || c.isAborted.Load()
-}
-
-// hasEvents polls fd without waiting. An error counts as an event.
-func hasEvents(fd uintptr, events int16) bool {
-	for descriptors := []unix.PollFd{{Fd: int32(fd), Events: events}}; ; {
-		if _, err := unix.Poll(descriptors, 0); !errors.Is(err, unix.EINTR) {
-			return err != nil || descriptors[0].Revents != 0
-		}
-	}
 }
 
 // StopObservingInput is for a protocol that never calls GetArrivalTime or Receive.

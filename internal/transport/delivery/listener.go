@@ -12,6 +12,8 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
 )
 
 // sweepInterval is half of the most by which the wait of a request is overestimated while the process runs.
@@ -27,6 +29,10 @@ const minLongSweepGap = sweepInterval + 250*time.Millisecond
 // observes, in one system call for all sockets, that the idle ones are still empty.
 type Listener struct {
 	net.Listener
+	// NodeName lets the sweeps share the wakeups of the node's other timers.
+	NodeName string
+	// queue is nil, or a duplicate of the socket, on which a goroutine can wait without accepting.
+	queue       *os.File
 	clock       clock.Clock
 	replyMemory *memory.Budget
 	onDropped   func(reason string)
@@ -39,9 +45,9 @@ type Listener struct {
 	// longPauseEndedAt is that of the last sweep after minLongSweepGap.
 	longPauseEndedAt atomic.Int64
 	conns            []*Conn
-	// polled and descriptors are the memory of a sweep.
-	polled      []*Conn
-	descriptors []unix.PollFd
+	// polled and requests are the memory of a sweep.
+	polled   []*Conn
+	requests []unix.PollFd
 }
 
 // The reasons for which a connection is reset.
@@ -55,12 +61,13 @@ const (
 // NewListener takes over inner, which was opened after openedAt. onDropped is called, on any goroutine,
 // at most once for each connection.
 func NewListener(inner net.Listener, nodeClock clock.Clock, openedAt clock.Time, replyMemory *memory.Budget, onDropped func(reason string)) *Listener {
+	l := &Listener{Listener: inner, clock: nodeClock, queueEmptyAt: openedAt, replyMemory: replyMemory, onDropped: onDropped}
 	if tcp, isTCP := inner.(*net.TCPListener); isTCP {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			_ = raw.Control(enableTimestamps)
 		}
+		l.queue, _ = tcp.File() // Without it, Accept waits in the listener.
 	}
-	l := &Listener{Listener: inner, clock: nodeClock, queueEmptyAt: openedAt, replyMemory: replyMemory, onDropped: onDropped}
 	l.sweptAt.Store(int64(openedAt))
 	l.pauseEndedAt.Store(int64(openedAt))
 	l.longPauseEndedAt.Store(int64(openedAt))
@@ -71,16 +78,20 @@ func NewListener(inner net.Listener, nodeClock clock.Clock, openedAt clock.Time,
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		if tcp, isTCP := l.Listener.(*net.TCPListener); isTCP {
-			l.observeQueue(tcp)
 			if now := time.Now(); !now.Before(l.nextSweepAt) {
 				l.sweepSockets()
-				l.nextSweepAt = now.Add(sweepInterval)
-				_ = tcp.SetDeadline(l.nextSweepAt)
+				l.nextSweepAt = now.Add(watch.ComputeTickDelay(l.NodeName, sweepInterval))
+			}
+			if l.observeQueue(tcp); tcp.SetDeadline(l.nextSweepAt) == nil && !l.waitForConnection() {
+				continue
 			}
 		}
 		accepted, err := l.Listener.Accept()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			continue
+		} else if errors.Is(err, net.ErrClosed) {
+			_ = l.Close() // Its owner can have closed only the inner listener.
+			return nil, err
 		} else if err != nil {
 			return nil, err
 		}
@@ -92,11 +103,27 @@ func (l *Listener) Accept() (net.Conn, error) {
 	}
 }
 
+// waitForConnection returns false if the accept queue has stayed empty until the next sweep. An accept that fails
+// instead would wake the scheduler's monitor thread, which took an eighth of a cache's time (journal/idle-cost.md).
+func (l *Listener) waitForConnection() bool {
+	raw, err := l.queue.SyscallConn()
+	if err != nil || l.queue.SetReadDeadline(l.nextSweepAt) != nil {
+		return true
+	}
+	return !errors.Is(raw.Read(func(fd uintptr) bool { return descriptors.IsReadable(int32(fd)) }), os.ErrDeadlineExceeded)
+}
+
+// Close implements net.Listener.
+func (l *Listener) Close() error {
+	err := l.Listener.Close()
+	_ = l.queue.Close() // It can be nil.
+	return err
+}
+
 func (l *Listener) observeQueue(tcp *net.TCPListener) {
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			now := l.clock.Now()
-			if readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); readyCount == 0 && err == nil {
+			if now := l.clock.Now(); !descriptors.IsReadable(int32(fd)) {
 				l.queueEmptyAt = now
 			}
 		})
@@ -117,10 +144,10 @@ func (l *Listener) hadLongPauseSince(since, now clock.Time) bool {
 // sweep. If a descriptor is reused meanwhile, the mark goes to a closed connection.
 func (l *Listener) sweepSockets() {
 	clear(l.polled)
-	l.conns, l.polled, l.descriptors = slices.DeleteFunc(l.conns, func(c *Conn) bool { return c.isUnobserved.Load() }), l.polled[:0], l.descriptors[:0]
+	l.conns, l.polled, l.requests = slices.DeleteFunc(l.conns, func(c *Conn) bool { return c.isUnobserved.Load() }), l.polled[:0], l.requests[:0]
 	for _, c := range l.conns {
 		if !c.wasEmptied.Swap(false) {
-			l.polled, l.descriptors = append(l.polled, c), append(l.descriptors, unix.PollFd{Fd: c.descriptor, Events: unix.POLLIN | endEvents})
+			l.polled, l.requests = append(l.polled, c), append(l.requests, unix.PollFd{Fd: c.descriptor, Events: unix.POLLIN | endEvents})
 		}
 	}
 	now := l.clock.Now()
@@ -131,12 +158,9 @@ func (l *Listener) sweepSockets() {
 		l.longPauseEndedAt.Store(int64(now))
 	}
 	l.sweptAt.Store(int64(now))
-	_, err := unix.Poll(l.descriptors, 0)
-	for errors.Is(err, unix.EINTR) {
-		_, err = unix.Poll(l.descriptors, 0)
-	}
+	err := descriptors.Poll(l.requests)
 	for i, c := range l.polled {
-		if events := l.descriptors[i].Revents; events != 0 || err != nil {
+		if events := l.requests[i].Revents; events != 0 || err != nil {
 			c.observeUnreadBytes()
 			if events&endEvents != 0 {
 				c.socket.wakeReader()

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -61,7 +62,7 @@ func (s *Socket) Read(data []byte) (byteCount int, err error) {
 }
 
 // HasUnreadInput also counts the end of the stream. It is false for a nil s.
-func (s *Socket) HasUnreadInput() bool { return s != nil && isReadable(s.descriptor) }
+func (s *Socket) HasUnreadInput() bool { return s != nil && descriptors.IsReadable(s.descriptor) }
 
 // ReleaseWaiters ends every present and future wait. s may be nil.
 func (s *Socket) ReleaseWaiters() {
