@@ -16,7 +16,9 @@ const delegationTimeout = lookup.MaxDuration / 2
 // the survey has found one.
 func (s *tableState) needsDelegation(observed readConditions, next action) bool {
 	d, isTooOld := s.route.dataset, !s.isOnTarget(s.progress.Newest.Moment)
-	if observed.isComplete || observed.isTerminated || observed.isDelegated || !isTooOld && !observed.isAhead ||
+	// The replicas can be out of reach for the same reason as the stream's upstream, so a failed fill counts too.
+	needsNoPeer := !isTooOld && !observed.isAhead && next != actionEscalate && next != actionFinish
+	if observed.isComplete || observed.isTerminated || observed.isDelegated || needsNoPeer ||
 		!d.usesPeers() || d.computeLagMargin(s.now) >= 0 {
 		return false
 	}

@@ -76,6 +76,17 @@ func TestReadContinuesLocallyWhenPeerFails(t *testing.T) {
 	})
 }
 
+func TestLaggingCachePassesFailedFillToPeer(t *testing.T) {
+	runWithCluster(t, "", 2, func(t *testing.T, c *testCluster) {
+		c.requireFresh(1, "strict:a", 0)
+		c.caches[0].env.InjectedLag.Store(time.Minute)
+		for _, replica := range c.replicas {
+			replica.replyDelay.Store(int64(time.Minute))
+		}
+		c.requireFresh(0, "strict:a", 0)
+	})
+}
+
 func TestDelegatedReadIsNotDelegatedAgain(t *testing.T) {
 	runWithCluster(t, "", 2, func(t *testing.T, c *testCluster) {
 		c.caches[0].env.InjectedLag.Store(time.Minute)

@@ -3,10 +3,12 @@ package cache
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -160,5 +162,27 @@ func TestChangeOfMaxMemoryKeepsEntries(t *testing.T) {
 		time.Sleep(settleDelay)
 		require.LessOrEqual(t, c.caches[0].layout.Load().store.GetStatistics().ResidentBytes, int64(64<<10))
 		c.readEachKey(0, keys)
+	})
+}
+
+func TestReadsShareFewFillsDuringWarmup(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		keys := c.writeHotKeys("1")
+		for range 4 {
+			c.readEachKey(0, keys)
+		}
+		time.Sleep(minCheckpointInterval)
+		for _, replica := range c.replicas {
+			replica.replyDelay.Store(int64(fillTimeout / 2))
+		}
+		c.restartCache(0)
+		time.Sleep(settleDelay / 2)
+		var readers sync.WaitGroup
+		for id := range 100 {
+			time.Sleep(2 * maxBatchDelay)
+			readers.Go(func() { c.requireFresh(0, fmt.Sprint("order:", id), 0) })
+		}
+		readers.Wait()
+		require.InDelta(t, maxWarmingFills, testutil.ToFloat64(c.caches[0].metrics.fetchedKeys[fetchFill]), 1)
 	})
 }
