@@ -22,6 +22,13 @@ list_server_pids() {
 
 sum_cpu_ticks() { for pid; do cat "/proc/$pid/stat"; done | awk '{ticks += $14 + $15} END {print ticks}'; }
 
+# list_node_ticks prints the name and the CPU ticks of each node of the cluster.
+list_node_ticks() {
+  grep -sPo '"(name|pid)": *"?\K[^",]+' "$directory/cluster/cluster.json" | while read -r name && read -r pid; do
+    echo "$name $(sum_cpu_ticks "$pid")"
+  done || true
+}
+
 # start_cluster EXECUTABLE READ_RATE MAX_MEMORY [FLAG...] sets supervisor_pid.
 start_cluster() {
   printf 'escalation: {max_rate: %d}\ncache: {max_memory: %s}\n' $(($2 / 4)) "$3" >"$directory/config.yaml"
@@ -44,9 +51,14 @@ report_goodput() {
     wait_until $generator_pid grep -qsE "^ *${second}s " "$directory/load.log"
     [[ -v server_pids ]] || mapfile -t server_pids < <(list_server_pids $supervisor_pid)
     echo "$EPOCHREALTIME $(sum_cpu_ticks "${server_pids[@]}") $(sum_cpu_ticks $generator_pid)" >>"$directory/samples"
+    list_node_ticks >>"$directory/node_samples"
   done
   wait $generator_pid || true
 
+  awk -v ticks_per_core=$(((end_seconds - warmup_seconds) * $(getconf CLK_TCK))) '
+    $1 in ticks { line = line sprintf(" %s=%d", $1, 1000 * ($2 - ticks[$1]) / ticks_per_core) }
+    { ticks[$1] = $2 }
+    END { if (line) print "millicores:" line }' "$directory/node_samples"
   awk -F '[ ,]' -v start=$warmup_seconds -v end=$end_seconds -v tick_rate="$(getconf CLK_TCK)" '
     NR <= 2 { elapsed = $1 - elapsed; server_ticks = $2 - server_ticks; generator_ticks = $3 - generator_ticks; next }
     $3 == "read:all" && $1 > start + 0.5 && $1 < end + 0.5 {
