@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -22,8 +23,6 @@ const (
 	metricSubscribers = "freshpath_stream_subscribers"
 	// targetFreshShare holds through slow machines and feeds.
 	targetFreshShare = 0.9999
-	// bulkLoadKeyCount is that at a scale of 1.
-	bulkLoadKeyCount = 15_000_000
 )
 
 // slowdowns are a slow machine, a stuttering one and a milder case.
@@ -180,18 +179,25 @@ func runBypassLimit(r *run) {
 	r.expectWithin("read after an own write, p99", feeding.FindSeries(workload.SeriesOwnRead).P99, 20*time.Millisecond)
 }
 
-// runBulkLoad inserts the catalog of other stores as fast as the source admits it.
+// runBulkLoad inserts the catalog of other stores as fast as the source admits it, and stops before its end.
 func runBulkLoad(r *run) {
-	calm, keyCount := r.measureCalm(), max(minKeyCount, int(bulkLoadKeyCount*r.options.Scale))
+	calm := r.measureCalm()
+	getPosition := func() int64 {
+		status, err := node.FetchStatus(r.ctx, r.findLeader().HTTPAddress)
+		r.require(err)
+		return int64(status.AppliedIndex)
+	}
+	startPosition := getPosition()
 	loading := r.measure(func() {
-		output, err := exec.CommandContext(r.ctx, r.options.Executable, "load", "--dir", r.getPath(clusterDirectoryName),
-			"--first-store", fmt.Sprint(storeCount), "--stores", fmt.Sprint(max(1, keyCount/10_000)), "--keys", fmt.Sprint(keyCount),
-			"--no-check", "--duration", "1s", "--read-rate", "100", "--write-rate", "10").CombinedOutput()
-		if err != nil {
-			r.fail(fmt.Errorf("load key_count=%d: %w: %s", keyCount, err, output))
+		ctx, cancel := context.WithTimeout(r.ctx, r.getDuration(time.Minute))
+		defer cancel()
+		output, err := exec.CommandContext(ctx, r.options.Executable, "load", "--dir", r.getPath(clusterDirectoryName),
+			"--first-store", fmt.Sprint(storeCount), "--stores", "1000", "--keys", "100000000", "--no-check").CombinedOutput()
+		if ctx.Err() == nil {
+			r.fail(errors.Join(fmt.Errorf("the bulk load has ended early: %s", output), err))
 		}
 	})
-	r.reportValue("bulk load: rows/s", loading.ComputeRate(int64(keyCount)), formatCount)
+	r.reportValue("bulk transactions/s", loading.ComputeRate(getPosition()-startPosition-loading.Writes.FreshCount), formatCount)
 	r.expectTargetFreshShare("bulk load", loading.Interval)
 	r.expectRatio("checkout p99", loading.FindSeries(workload.SeriesCheckout).P99, calm.FindSeries(workload.SeriesCheckout).P99, 2)
 	r.reportValue("bulk load: slowest commit", float64(loading.Writes.MaxLatency), formatLatency)
