@@ -19,6 +19,8 @@ import (
 const (
 	// A demand or an upstream is late after leadMargin. A lead counts only beyond it and half the call's latency.
 	leadMargin = 2 * time.Millisecond
+	// Upstream's queueing delay counts once it has been reported for minDelayDuration.
+	minDelayDuration = 600 * time.Millisecond
 	// A lead counts up to maxLead. A candidate takes over when their sum, which decays with leadTimeConstant,
 	// reaches switchLead, so one sample never suffices.
 	maxLead          = 40 * time.Millisecond

@@ -48,6 +48,8 @@ type subscription struct {
 	// arrivalAge is that of the watermark lastWatermarkID, and probedAge was the arrivalAge at the receiver's last probe.
 	lastWatermarkID       uint64
 	arrivalAge, probedAge time.Duration
+	// delayedSince is the first of the reports of a queueing delay that have ended at delayedAt.
+	delayedSince, delayedAt clock.Time
 	// nextFrom is where the next segment must start.
 	nextFrom        freshness.CommitIndex
 	upstreamLineage freshness.Lineage
@@ -234,6 +236,16 @@ func (s *subscription) enqueueEvent(received event, wait time.Duration) {
 	}
 }
 
+// recordDelayReport ignores the delay of one burst, such as a catch-up.
+func (s *subscription) recordDelayReport(now clock.Time) {
+	if s.delayedAt == 0 || now.Sub(s.delayedAt) > idleTimeout {
+		s.delayedSince = now
+	}
+	if s.delayedAt = now; now.Sub(s.delayedSince) >= minDelayDuration {
+		s.recordLateness(leadMargin)
+	}
+}
+
 func (s *subscription) recordLateness(lateness time.Duration) {
 	if s.lateness.Swap(max(s.lateness.Load(), int64(lateness))) == 0 {
 		watch.SendSignal(s.wakeups)
@@ -289,7 +301,7 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 	if frame.isLimited && !s.isLimited.Swap(true) {
 		watch.SendSignal(s.wakeups)
 	} else if frame.isDelayed {
-		s.recordLateness(leadMargin)
+		s.recordDelayReport(now)
 	}
 	decoded, isResetting := event{kind: kind, sendTime: frame.echo.Elapsed}, s.resetIndex != 0
 	switch {
