@@ -80,23 +80,16 @@ func (d *Dataset) CopyPartition(request partition.Request) (*partition.Transfer,
 
 // findRows returns nil unless the partition of key is complete.
 func (d *Dataset) findRows(key []byte) *partition.Rows {
-	if tracked := d.findPartition(key); tracked != nil {
+	if tracked := d.partitions.findPartition(key); tracked != nil {
 		return tracked.rows.Load()
 	}
 	return nil
 }
 
-func (d *Dataset) findPartition(key []byte) *trackedPartition {
-	if d.partitions.isEmpty() {
-		return nil
-	}
-	return d.partitions.findPartition(keyspace.GetPartitionPrefix(key))
-}
-
 // updatePartition applies next to its partition, if that is complete, and keeps the replaced version for pinned reads.
 // A partition that outgrows the memory returns to keys.
 func (d *Dataset) updatePartition(next *windowChange) {
-	tracked := d.findPartition(next.key)
+	tracked := d.partitions.findPartition(next.key)
 	if tracked == nil || tracked.rows.Load() == nil {
 		return
 	}
@@ -128,7 +121,9 @@ func (d *Dataset) dropPartition(tracked *trackedPartition) {
 		rows.Free()
 		d.store.addPartitionBytes(-byteCount)
 		d.store.partitionCount.Add(-1)
-		d.store.droppedPartitionCount.Add(1)
+		if !d.isClosed {
+			d.store.droppedPartitionCount.Add(1)
+		}
 	}
 }
 

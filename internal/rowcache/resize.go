@@ -28,7 +28,7 @@ func (d *Dataset) Resize(maxBytes int64) bool {
 	defer s.Unlock()
 	for _, info := range slices.Backward(partitions) {
 		isExcess := float64(s.partitionBytes.Load()) > partitionShare*float64(targetBytes)
-		if tracked := d.findPartition([]byte(info.Prefix)); isExcess && tracked != nil {
+		if tracked := d.partitions.findPartition([]byte(info.Prefix)); isExcess && tracked != nil {
 			d.dropPartition(tracked)
 		}
 	}

@@ -106,7 +106,7 @@ func newMetrics(c *Cache) *metrics {
 		partitionBytes: describe("partition_bytes", "Memory of the complete partitions."),
 		partitionDrops: describe("partition_drops_total", "Complete partitions that have returned to single keys."),
 		partitionLoads: newCounters("partition_loads_total",
-			"Requests for a partition, by outcome: loaded, too_large or failed.", "outcome"),
+			"Requests for a partition, by outcome: loaded from a replica, copied from a cache, too_large or failed.", "outcome"),
 		streamAge:      describe("stream_age_seconds", "Age of a stream. Absent while it is unknown.", "dataset"),
 		streamPosition: describe("stream_position", "Commit index through which a stream is applied.", "dataset"),
 		windowBytes:    describe("window_bytes", "Memory of the changes that are kept because the replicas may lack them.", "dataset"),

@@ -113,7 +113,10 @@ func (d *dataset) loadPartition(ctx context.Context, info rowcache.PartitionInfo
 	for _, address := range d.listPartitionSenders(caches) {
 		err := d.fetchPartition(ctx, load, d.cache.partitionLoads.pool.GetPeer(address))
 		if err == nil {
-			outcome = "loaded"
+			isSender := func(node topology.Node) bool { return node.NodeAddress == address }
+			if outcome = "loaded"; slices.ContainsFunc(caches, isSender) {
+				outcome = "copied"
+			}
 			break
 		}
 		if errors.Is(err, partition.ErrTooLarge) {
@@ -123,7 +126,7 @@ func (d *dataset) loadPartition(ctx context.Context, info rowcache.PartitionInfo
 		d.cache.env.Logger.Debug("a partition was not loaded", "prefix", info.Prefix, "address", address, "error", err)
 	}
 	d.cache.metrics.partitionLoads.WithLabelValues(outcome).Inc()
-	return outcome == "loaded"
+	return outcome == "loaded" || outcome == "copied"
 }
 
 // listPartitionSenders omits the nodes that fills avoid.

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
@@ -58,7 +60,9 @@ type cluster struct {
 	mutex     sync.Mutex
 	faults    *watch.Value[*fault.State]
 	linkRules []*linkRule
-	failures  []error
+	// registries holds that of every cache process so far.
+	registries prometheus.Gatherers
+	failures   []error
 	// slotsVersion is the topology version of the last change of slots.
 	slotsVersion uint64
 }

@@ -78,6 +78,9 @@ func startProcess(m *machine) *process {
 		origin: rand.N(1000 * time.Hour), exited: make(chan struct{}), hasCorruptedDisk: m.isCorrupted,
 		metrics: arrivalRegistry{prometheus.NewRegistry(), c.arrivals},
 	}
+	if m.node.Role == topology.RoleCache {
+		c.addRegistry(p.metrics)
+	}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.diskCtx, p.failDisk = context.WithCancel(context.Background())
 	options := node.Options{

@@ -43,6 +43,7 @@ func runPlan(ctx context.Context, p plan, seed uint64, output io.Writer, script 
 	var recorded bytes.Buffer
 	err = c.runWorkload(ctx, seed, &recorded, script)
 	c.stop()
+	_, _ = fmt.Fprintln(output, c.countPartitions())
 	return errors.Join(err, errors.Join(c.failures...), c.checkCap(), checkHistory(ctx, recorded.Bytes(), output))
 }
 

@@ -34,6 +34,8 @@ var (
 const (
 	// defaultSeedCount seeds run without -seeds, on the standard runtime.
 	defaultSeedCount = 4
+	// A range of minCoverageSeedCount seeds must load, copy and drop complete partitions.
+	minCoverageSeedCount = 40
 	// These end a run that no longer advances, with the stacks of its goroutines. The real time is
 	// generous, because a busy machine can starve a run.
 	maxSeedCPUSeconds = 40
@@ -135,11 +137,19 @@ func TestSeeds(t *testing.T) {
 	}
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
-	var failedCount, totalCPUTime atomic.Int64
+	var failedCount, totalCPUTime, loadedCount, copiedCount, droppedCount atomic.Int64
 	for seed := first; seed <= last; seed++ {
 		runs.Go(func() error {
 			output, cpuTime, err := runSeed(t.Context(), binary, seed)
 			totalCPUTime.Add(int64(cpuTime))
+			for line := range strings.Lines(output) {
+				var loaded, copied, dropped int64
+				if _, err := fmt.Sscanf(line, partitionCountsFormat, &loaded, &copied, &dropped); err == nil {
+					loadedCount.Add(loaded)
+					copiedCount.Add(copied)
+					droppedCount.Add(dropped)
+				}
+			}
 			if first == last || err != nil && *seedsFlag == "" {
 				t.Log(output)
 			}
@@ -156,5 +166,9 @@ func TestSeeds(t *testing.T) {
 	}
 	require.NoError(t, runs.Wait())
 	seedCount := last - first + 1
+	t.Logf(partitionCountsFormat, loadedCount.Load(), copiedCount.Load(), droppedCount.Load())
+	if seedCount >= minCoverageSeedCount {
+		assert.Positive(t, min(loadedCount.Load(), copiedCount.Load(), droppedCount.Load()))
+	}
 	t.Logf("seeds=%d failed=%d cpu_per_seed=%v", seedCount, failedCount.Load(), (time.Duration(totalCPUTime.Load()) / time.Duration(seedCount)).Round(time.Millisecond))
 }
