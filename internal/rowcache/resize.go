@@ -14,13 +14,15 @@ const (
 	resizeStepBytes = 1 << 20
 )
 
+// CanResize reports whether the Store has reserved the address space for maxBytes.
+func (s *Store) CanResize(maxBytes int64) bool {
+	return min(maxBytes, entrytable.MaxBytes) <= int64(s.Table.GetMaxCapacity())
+}
+
 // Resize changes the limit of the Store, in which only d has partitions, and keeps the entries and partitions that
-// fit. It reports false, and changes nothing, if the Store has reserved too little address space.
-func (d *Dataset) Resize(maxBytes int64) bool {
+// fit. It requires CanResize, and calls must not overlap.
+func (d *Dataset) Resize(maxBytes int64) {
 	s, targetBytes := d.store, int(min(max(maxBytes, entrytable.MinBytes), entrytable.MaxBytes))
-	if targetBytes > s.Table.GetMaxCapacity() {
-		return false
-	}
 	// The partitions that stay have the highest scores, and at most half of the memory or their present share.
 	partitions, statistics := d.ListPartitions(), s.GetStatistics()
 	partitionShare := max(0.5, float64(statistics.PartitionBytes)/float64(max(1, statistics.ResidentBytes)))
@@ -41,5 +43,4 @@ func (d *Dataset) Resize(maxBytes int64) bool {
 	}
 	s.maxBytes = targetBytes
 	s.Table.SetCapacity(targetBytes, s.getTableLimit())
-	return true
 }

@@ -210,7 +210,9 @@ func (d *Detector) isInMinority(now clock.Time) bool {
 	if unreachableCount > reachableCount {
 		return true
 	}
-	isOtherCache := func(node topology.Node) bool { return node.Role == topology.RoleCache && node.Name != d.env.Self.Name }
+	isOtherCache := func(node topology.Node) bool {
+		return node.Role == topology.RoleCache && node.Name != d.env.Self.Name
+	}
 	isOnlyCache := len(d.states) == 1 && slices.ContainsFunc(d.env.Topology.Load().Nodes, isOtherCache)
 	return (unreachableCount == reachableCount || isOnlyCache) && d.cache.IsIsolated()
 }

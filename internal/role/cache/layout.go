@@ -139,7 +139,7 @@ func (c *Cache) buildLayout(
 		store: previous.store,
 	}
 	if maxBytes := configuration.Cache.MaxMemory; next.store == nil ||
-		maxBytes != previous.config.Cache.MaxMemory && !previous.getBaseDataset().resizeStore(maxBytes) {
+		maxBytes != previous.config.Cache.MaxMemory && !previous.getBaseDataset().startResize(maxBytes) {
 		var err error
 		if next.store, err = newStore(c.env, maxBytes); err != nil {
 			return nil, err

@@ -2,6 +2,8 @@ package cache
 
 import (
 	"cmp"
+	"sync"
+	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
@@ -34,6 +36,9 @@ type store struct {
 	*rowcache.Store
 	maxWindowBytes int
 	hostBytes      int64
+	// targetBytes is the size of the latest resize. resizeMutex precedes the store's lock.
+	targetBytes atomic.Int64
+	resizeMutex sync.Mutex
 }
 
 func newStore(env *environment.Environment, maxBytes int64) (_ *store, err error) {
@@ -44,13 +49,23 @@ func newStore(env *environment.Environment, maxBytes int64) (_ *store, err error
 	return s, err
 }
 
-// resizeStore is rowcache.Dataset.Resize for a new cache.max_memory.
-func (d *dataset) resizeStore(maxBytes int64) bool {
-	entryBytes := d.store.divideMemory(d.cache.env, maxBytes)
-	d.store.Lock()
-	d.store.maxWindowBytes = int(max(entryBytes, minWindowBytes))
-	d.store.Unlock()
-	return d.rows.Resize(entryBytes)
+// startResize reports false if the store cannot take a new cache.max_memory. It does not wait for the evictions,
+// which would delay the other settings.
+func (d *dataset) startResize(maxBytes int64) bool {
+	s, entryBytes := d.store, d.store.divideMemory(d.cache.env, maxBytes)
+	if !s.CanResize(entryBytes) {
+		return false
+	}
+	s.Lock()
+	s.maxWindowBytes = int(max(entryBytes, minWindowBytes))
+	s.Unlock()
+	s.targetBytes.Store(entryBytes)
+	d.cache.startGoroutine(func() {
+		s.resizeMutex.Lock()
+		defer s.resizeMutex.Unlock()
+		d.rows.Resize(s.targetBytes.Load())
+	})
+	return true
 }
 
 // divideMemory returns the size of the entries, and fits the budgets of env into the spare memory.

@@ -157,7 +157,8 @@ func (l *keyLoader) storeAnswers(d *dataset, items []lookup.Item) (byteCount int
 		d.store.Table.PrefetchInsertions(hashes[:len(group)])
 		for i := range group {
 			item := &group[i]
-			if entry, isCovered := d.coverAnswer(hashes[i], item); isCovered && entry.ValidFrom <= d.rows.GetPosition() {
+			entry, isCovered := d.coverAnswer(hashes[i], item)
+			if isCovered && entry.ValidFrom <= d.rows.GetPosition() {
 				// The entry has no age of its own.
 				entry.AsOf, entry.Moment = 0, freshness.UnknownMoment
 				d.store.Table.ExpectKey(hashes[i])

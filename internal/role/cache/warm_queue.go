@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -10,12 +11,12 @@ import (
 )
 
 const (
-	// A dataset that warms up has at most maxWarmingFills fills for reads. A row costs a replica about ten times as much
-	// in those as in a partition, so without a limit they would keep the warm-up from ending.
+	// A dataset that warms up has at most maxWarmingFills fills for reads. A row costs a replica several times as
+	// much in those as in a partition, so without a limit they would keep the warm-up from ending.
 	maxWarmingFills = 4
 	// A read that has only minFillTime left is filled in any case.
 	minFillTime = lookup.MaxDuration / 4
-	// releaseCount reads leave the queue between two checks of the limit, which are releaseInterval apart while it holds.
+	// releaseCount reads leave the queue for each check of the limit. While that holds, they are releaseInterval apart.
 	releaseCount    = 16
 	releaseInterval = time.Millisecond
 )
@@ -42,8 +43,8 @@ func (d *dataset) postponeFill(t *tableRead) bool {
 		return false
 	}
 	// The front ends' limits on pending reads bound the queue.
-	position, _ := slices.BinarySearchFunc(queue.reads, t.parent.deadline+1, func(other *tableRead, deadline clock.Time) int {
-		return int(other.parent.deadline - deadline)
+	position := sort.Search(len(queue.reads), func(i int) bool {
+		return queue.reads[i].parent.deadline > t.parent.deadline
 	})
 	t.wasPostponed, queue.reads = true, slices.Insert(queue.reads, position, t)
 	return true

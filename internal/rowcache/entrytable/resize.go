@@ -77,7 +77,8 @@ func (t *Table) removeAllRecords() []removedRecord {
 				record.key = body[:len(t.getKey(offset))]
 				tag := t.computeTag(ComputeHash(record.key))
 				position, slot := t.findEntry(t.index.Load(), tag, record.key, &record.entry)
-				record.entry.Value, record.frequency = body[len(record.key):][:len(record.entry.Value)], slot&frequencyMask
+				record.entry.Value = body[len(record.key):][:len(record.entry.Value)]
+				record.frequency = slot & frequencyMask
 				t.removeEntry(position, slot)
 				records = append(records, record)
 			}

@@ -207,3 +207,20 @@ func TestCursorSurvivesWrites(t *testing.T) {
 		require.EqualValues(t, number+1, entry.ValidFrom)
 	}
 }
+
+func TestSetCapacityKeepsEntries(t *testing.T) {
+	const keyCount = 1000
+	table := newTable(t, 1<<20)
+	for number := range keyCount {
+		require.True(t, putEntry(table, number, Entry{Value: formatKey(-number), ValidFrom: 1, Found: true}))
+	}
+	for _, maxBytes := range []int{32 << 20, 256 << 10} {
+		table.SetCapacity(maxBytes, maxBytes)
+		for number := range keyCount {
+			entry, isFound := getEntry(table, number)
+			require.True(t, isFound)
+			require.Equal(t, formatKey(-number), entry.Value)
+		}
+		require.Equal(t, maxBytes > 1<<20, putEntry(table, keyCount, Entry{Value: make([]byte, 100<<10)}))
+	}
+}

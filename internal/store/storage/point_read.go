@@ -111,7 +111,8 @@ func (s *Store) ReadRows(keys [][]byte, visit func(keyIndex int, value []byte, v
 				continue
 			}
 			if !next.isResolved {
-				if buffer.lateValue, next.version, err = appendStoredValue(state.tables, buffer.lateValue[:0], next.key); err != nil {
+				buffer.lateValue, next.version, err = appendStoredValue(state.tables, buffer.lateValue[:0], next.key)
+				if err != nil {
 					return 0, s.failure.record(err)
 				}
 				next.value = buffer.lateValue
@@ -142,7 +143,9 @@ func (b *rowBuffer) readAhead(cache *rowCache, state *readState, position freshn
 		b.value, next.version, next.isCached = cache.appendValueAt(b.value, next.hash, next.key, position)
 		if next.isCached {
 			next.value, next.isResolved = b.value[start:], true
-		} else if next.value, next.version, next.isResolved = state.findRecentValue(next.key, position); !next.isResolved {
+			continue
+		}
+		if next.value, next.version, next.isResolved = state.findRecentValue(next.key, position); !next.isResolved {
 			b.misses = append(b.misses, next)
 		}
 	}

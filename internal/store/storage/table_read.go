@@ -119,7 +119,8 @@ func (r *tableRead) updateIterator(lookups []*rowLookup) (err error) {
 	if r.iterator != nil {
 		statistics := r.iterator.Stats().InternalStats
 		r.iterator.ResetStats()
-		if r.isSparse = statistics.BlockBytes-statistics.BlockBytesInCache > minIteratorKeys*maxBlockBytesPerKey; r.isSparse {
+		readBytes := statistics.BlockBytes - statistics.BlockBytesInCache
+		if r.isSparse = readBytes > minIteratorKeys*maxBlockBytesPerKey; r.isSparse {
 			return r.closeIterator()
 		}
 	} else if !r.isSparse && len(lookups) >= minIteratorKeys &&

@@ -152,14 +152,16 @@ func runColdRegion(r *run) {
 	r.measureCalm()
 	for regionIndex, isWiped := range []bool{false, true} {
 		r.sleep(checkpointDuration)
-		calm, caches := r.measureFor(2*time.Second), r.cluster.GetManifest().SelectNodes(topology.RoleCache, regions[regionIndex])
+		calm := r.measureFor(2 * time.Second)
+		caches := r.cluster.GetManifest().SelectNodes(topology.RoleCache, regions[regionIndex])
 		var names []string
 		for _, cache := range caches {
 			names = append(names, cache.Name)
 		}
 		label := fmt.Sprintf("the caches of %s restarted, wiped=%t", regions[regionIndex], isWiped)
 		restarted := r.measure(func() {
-			r.inject(localcluster.Action{Kind: localcluster.ActionRestart, Nodes: strings.Join(names, ","), Wipe: isWiped})
+			nodes := strings.Join(names, ",")
+			r.inject(localcluster.Action{Kind: localcluster.ActionRestart, Nodes: nodes, Wipe: isWiped})
 			var duration time.Duration
 			for _, cache := range caches {
 				duration += r.waitUntil(cache.Name+" is warm", func() bool {
