@@ -29,7 +29,9 @@ const (
 	minRefreshInterval = 100 * time.Millisecond
 	describeTimeout    = 3 * time.Second
 	// describeStagger is how long a cache may be silent before the next one is asked too.
-	describeStagger = 250 * time.Millisecond
+	// Before the first description it doubles, up to maxInitialStagger, since clients that start together slow every cache.
+	describeStagger   = 250 * time.Millisecond
+	maxInitialStagger = 2 * time.Second
 	// A cache whose settings are older than maxSettingsAge may be cut off, so a refresh hears up to
 	// maxDescriptionCount caches, for describeStagger after the first. If none has recent ones, the source is
 	// taken to be down, and the newest settings count as current.
@@ -127,7 +129,11 @@ func (r *Router) fetchDescription(ctx context.Context) error {
 			peers = append(peers, peer)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, describeTimeout+time.Duration(len(peers))*describeStagger)
+	timeout, stagger, maxStagger := describeTimeout, describeStagger, describeStagger
+	if knownTag == "" {
+		timeout, maxStagger = handshakeTimeout-maxInitialStagger, maxInitialStagger
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout+time.Duration(len(peers))*maxStagger)
 	defer cancel()
 	replies := make(chan describeReply, len(peers))
 	var failures []error
@@ -143,10 +149,11 @@ func (r *Router) fetchDescription(ctx context.Context) error {
 		if startedCount < len(peers) {
 			go func(peer *routing.Peer) { replies <- r.describeCluster(ctx, peer, knownTag) }(peers[startedCount])
 			startedCount++
-			staggerEnded = time.After(describeStagger)
+			staggerEnded = time.After(stagger)
 		}
 		select {
 		case <-staggerEnded:
+			stagger = min(2*stagger, maxStagger)
 		case <-searchEnded:
 			return nil
 		case reply := <-replies:

@@ -20,6 +20,9 @@ func newNetwork(dial dialerNetwork) wire.Network {
 type resettingNetwork struct{ wire.Network }
 
 func (n resettingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	// The kernel's retransmissions would back off for the whole handshakeTimeout.
+	ctx, cancel := context.WithTimeout(ctx, wire.DialTimeout)
+	defer cancel()
 	socket, err := n.Network.Dial(ctx, address)
 	if tcp, isTCP := socket.(interface{ SetLinger(int) error }); isTCP && err == nil {
 		_ = tcp.SetLinger(0) // It fails only if the socket is closed, which the handshake reports.

@@ -65,6 +65,7 @@ func DialRouter(ctx context.Context, options RouterOptions) (*Router, error) {
 		return nil, err
 	}
 	r.Pool = routing.NewPool(r.endpoint, wire.ServiceClient, r.clock)
+	r.Pool.DialTimeout = handshakeTimeout
 	startedAt := time.Now()
 	if err := r.RefreshRoutes(ctx); err != nil {
 		r.Pool.Close()

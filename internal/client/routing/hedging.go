@@ -144,8 +144,8 @@ func (h *hedger) recordTimeout(elapsed time.Duration) {
 func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (isStarted bool) {
 	latest, isOverdue := h.attempts[len(h.attempts)-1], elapsed >= h.hedgeAt
 	if isOverdue {
-		// An attempt that is denied now is considered again with exponential backoff.
-		h.hedgeAt = 2*elapsed + max(h.options.HedgeDelay, time.Millisecond)
+		// An attempt that is denied now is considered again with a bounded backoff.
+		h.hedgeAt = elapsed + min(elapsed, hedgeDialDelay/2) + max(h.options.HedgeDelay, time.Millisecond)
 		if latest.isOpen {
 			latest.peer.recordOverdueRead(elapsed)
 		}
@@ -188,17 +188,20 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	return true
 }
 
-// acceptsHedge reports whether peer may get the hedge of a read that has waited elapsed for first.
+// acceptsHedge reports whether peer may get the hedge of a read that has waited elapsed for first. If it lacks only
+// a connection to another region, that is requested for a later hedge.
 func (o *ReadOptions) acceptsHedge(peer, first *Peer, elapsed time.Duration, now clock.Time) bool {
-	var dialDelay time.Duration
-	switch isRemote := o.isRemote(peer); {
+	switch {
+	case !peer.hasSpareCapacity(now):
+		return false
 	case peer.isConnected():
-	case isRemote && !first.isConnected():
-		dialDelay = maxSilence
-	case isRemote || !first.isConnected():
-		dialDelay = hedgeDialDelay
+		return true
+	case !o.isRemote(peer):
+		return first.isConnected() || elapsed >= hedgeDialDelay
+	case elapsed >= maxSilence || elapsed >= hedgeDialDelay && first.isConnected():
+		peer.requestConnection()
 	}
-	return elapsed >= dialDelay && peer.hasSpareCapacity(now)
+	return false
 }
 
 // hasHedgeTarget takes no lock.
@@ -235,7 +238,9 @@ func (h *hedger) startAttempt(ctx context.Context, peer *Peer, isRetry bool) {
 		answer := &h.batch.Items[i].Answer
 		return isRetry && isFinalRefusal(answer) && answer.Code != lookup.CodeOverloaded
 	})
-	h.options.connectIfRemote(peer)
+	if h.options.isRemote(peer) {
+		h.options.requestRemoteConnections()
+	}
 	elapsed := time.Since(h.startedAt)
 	request := appendRequest(nil, h.batch, itemIndexes, limitTimeout(ctx, h.timeout-elapsed))
 	method := wire.MethodRead

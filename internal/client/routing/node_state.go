@@ -130,7 +130,7 @@ func (o *ReadOptions) divertExcess(first *Peer, now clock.Time) *Peer {
 		case draw < declinedShare:
 		case isRemote && !peer.isConnected():
 			if excess >= remoteDialExcess {
-				peer.FindCaller()
+				peer.requestConnection()
 			}
 		case peer.FindCaller() != nil:
 			return peer

@@ -39,6 +39,7 @@ type Peer struct {
 
 	pool                           *Pool
 	link                           *watch.Value[link]
+	isDialRequested                atomic.Bool
 	isRunning, isInUse             atomic.Bool
 	isEjected, isEjectedRepeatedly atomic.Bool
 	ejections, overdueSignals      chan struct{}
@@ -191,7 +192,7 @@ func (p *Peer) endSilence(caller *wire.Caller) {
 }
 
 func (p *Peer) runConnection(ctx context.Context) error {
-	dialCtx, cancel := context.WithTimeout(ctx, wire.DialTimeout)
+	dialCtx, cancel := context.WithTimeout(ctx, p.pool.DialTimeout)
 	caller, err := p.pool.endpoint.DialCaller(dialCtx, p.Address, p.pool.service)
 	cancel()
 	if err != nil {

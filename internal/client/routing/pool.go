@@ -15,6 +15,8 @@ import (
 type Pool struct {
 	// RetryBudget is shared by every request to the Pool's peers.
 	RetryBudget RetryBudget
+	// DialTimeout may be changed before the first dial.
+	DialTimeout time.Duration
 
 	endpoint *wire.Endpoint
 	service  wire.Service
@@ -36,8 +38,8 @@ type Pool struct {
 func NewPool(endpoint *wire.Endpoint, service wire.Service, nodeClock clock.Clock) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Pool{
-		RetryBudget: RetryBudget{windowStart: time.Now()},
-		endpoint:    endpoint, service: service, clock: nodeClock, ctx: ctx, cancel: cancel, peers: map[string]*Peer{},
+		RetryBudget: RetryBudget{windowStart: time.Now()}, DialTimeout: wire.DialTimeout,
+		endpoint: endpoint, service: service, clock: nodeClock, ctx: ctx, cancel: cancel, peers: map[string]*Peer{},
 	}
 }
 

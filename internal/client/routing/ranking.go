@@ -133,8 +133,7 @@ func (o *ReadOptions) selectFirstPeer(now clock.Time) *Peer {
 	}
 	first := o.Peers[0]
 	if first.IsEjected() {
-		first = o.rankPeers(make([]*Peer, 0, 16), 0)[0]
-		o.connectIfRemote(first)
+		first = o.replaceEjectedPeer()
 	} else if len(o.Peers)-o.RemotePeerCount > 1 && first.divertsRead(o.Peers[1], now) {
 		return o.Peers[1]
 	}
@@ -163,14 +162,14 @@ func (o *ReadOptions) listRemotePeers() []*Peer { return o.Peers[len(o.Peers)-o.
 
 func (o *ReadOptions) isRemote(peer *Peer) bool { return slices.Contains(o.listRemotePeers(), peer) }
 
-// connectIfRemote precedes an attempt on peer. If that is in another region, it connects to each of them, because
-// only their round trips tell which is the nearest.
-func (o *ReadOptions) connectIfRemote(peer *Peer) {
-	if o.isRemote(peer) {
-		for _, remote := range o.listRemotePeers() {
-			remote.FindCaller()
-		}
+// replaceEjectedPeer prefers an ejected peer that still replies to one in another region that is not connected yet.
+func (o *ReadOptions) replaceEjectedPeer() *Peer {
+	ranked := o.rankPeers(make([]*Peer, 0, 16), 0)
+	if !o.isRemote(ranked[0]) {
+		return ranked[0]
 	}
+	o.requestRemoteConnections()
+	return ranked[max(0, slices.IndexFunc(ranked, func(peer *Peer) bool { return peer.isConnected() && !peer.IsSilent() }))]
 }
 
 func (p *Peer) computePenalty() int {

@@ -123,6 +123,8 @@ type setup struct {
 	coreCount int
 	// clientCount is the workload.Target.ClientCount.
 	clientCount int
+	// hasOneClientRegion puts the whole load on the first region.
+	hasOneClientRegion bool
 }
 
 func (s setup) computeShape(options *Options) localcluster.Shape {

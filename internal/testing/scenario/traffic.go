@@ -54,7 +54,9 @@ func (r *run) runTraffic() (err error) {
 		},
 	}
 	target := r.clients.WrapTarget(workload.NewLocalTarget(r.cluster.GetManifest()))
-	target.ClientCount = r.scenario.setup.clientCount
+	if target.ClientCount = r.scenario.setup.clientCount; r.scenario.setup.hasOneClientRegion {
+		target = target.SelectRegion(regions[0])
+	}
 	disconnect, err := target.Connect(r.ctx, &options, 0)
 	if err != nil {
 		return err

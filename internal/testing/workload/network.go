@@ -2,7 +2,9 @@ package workload
 
 import (
 	"context"
+	"net"
 	"slices"
+	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
@@ -19,6 +21,7 @@ type ClientNetwork struct {
 	cancel    context.CancelFunc
 	placement *watch.Value[*topology.Map]
 	state     *watch.Value[*fault.State]
+	dialCount atomic.Int64
 }
 
 // FormatClientName returns the name of the clients of region in ClientNetwork.Partition.
@@ -46,10 +49,17 @@ func (n *ClientNetwork) WrapTarget(target Target) Target {
 	for i := range target.Regions {
 		injector := fault.NewInjector(FormatClientName(target.Regions[i].Region), n.state, clock.NewRuntime())
 		go injector.Run(n.ctx)
-		target.Regions[i].DialContext = injector.WrapNetwork(wire.TCP{}, n.placement).Dial
+		network := injector.WrapNetwork(wire.TCP{}, n.placement)
+		target.Regions[i].DialContext = func(ctx context.Context, address string) (net.Conn, error) {
+			n.dialCount.Add(1)
+			return network.Dial(ctx, address)
+		}
 	}
 	return target
 }
+
+// CountDials returns the number of connections that the clients have tried to open.
+func (n *ClientNetwork) CountDials() int64 { return n.dialCount.Load() }
 
 // Partition cuts the named caches and clients off from the others.
 func (n *ClientNetwork) Partition(names []string) { n.state.Store(n.state.Load().WithPartition(names)) }

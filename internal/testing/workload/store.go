@@ -1,11 +1,15 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/testing/history"
@@ -47,22 +51,30 @@ type ClientStore struct {
 	sessionCount atomic.Int64
 }
 
+// maxConcurrentDials clients of one process start together.
+const maxConcurrentDials = 128
+
 // DialClients connects one client for each element of regions. Under testing/synctest, set
 // DialContext and pass a ctx from clock.WithClock.
 func DialClients(ctx context.Context, regions []freshpath.Options) (*ClientStore, error) {
 	if len(regions) == 0 {
 		return nil, errors.New("no cache address to connect to")
 	}
-	store := &ClientStore{regionCount: len(regions)}
-	for _, options := range regions {
-		if options.CommitTimeout == 0 {
-			options.CommitTimeout = maxCommitTimeout
-		}
-		client, err := freshpath.Dial(ctx, options)
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("connect to addresses=%v: %w", options.Addresses, err), store.Close())
-		}
-		store.clients = append(store.clients, client)
+	store := &ClientStore{regionCount: len(regions), clients: make([]*freshpath.Client, len(regions))}
+	dials, dialCtx := errgroup.WithContext(ctx)
+	dials.SetLimit(maxConcurrentDials)
+	for i, options := range regions {
+		options.CommitTimeout = cmp.Or(options.CommitTimeout, maxCommitTimeout)
+		dials.Go(func() (err error) {
+			if store.clients[i], err = freshpath.Dial(dialCtx, options); err != nil {
+				return fmt.Errorf("connect to addresses=%v: %w", options.Addresses, err)
+			}
+			return nil
+		})
+	}
+	if err := dials.Wait(); err != nil {
+		store.clients = slices.DeleteFunc(store.clients, func(client *freshpath.Client) bool { return client == nil })
+		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
 }

@@ -61,7 +61,14 @@ func (t Target) Connect(ctx context.Context, options *Options, commitTimeout tim
 	for i := range regions {
 		regions[i].CommitTimeout, regions[i].TLSConfig, regions[i].Token = commitTimeout, access.TLSConfig, access.Token
 	}
-	store, err := DialClients(ctx, slices.Repeat(regions, max(1, t.ClientCount)))
+	clients := slices.Repeat(regions, max(1, t.ClientCount))
+	for i := range clients {
+		// A load balancer or DNS would spread the first connections too.
+		addresses := clients[i].Addresses
+		first := i / len(regions) % max(1, len(addresses))
+		clients[i].Addresses = slices.Concat(addresses[first:], addresses[:first])
+	}
+	store, err := DialClients(ctx, clients)
 	if err != nil {
 		return nil, err
 	}
