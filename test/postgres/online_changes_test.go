@@ -22,10 +22,11 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
-// Every row of stock has the same units. The skus from 1,000 on are in partitions that the test removes.
+// Every row of stock has the same units, and the balances of a store add up to zero. The skus from 1,000 on are in
+// partitions that the test removes.
 const onlineSchema = `CREATE TYPE unit AS ENUM ('kg');
-	CREATE TABLE stock (store integer, sku integer, units integer, unit unit DEFAULT 'kg', PRIMARY KEY (store, sku))
-		PARTITION BY RANGE (sku);
+	CREATE TABLE stock (store integer, sku integer, units integer, unit unit DEFAULT 'kg',
+		balance integer DEFAULT 0, PRIMARY KEY (store, sku)) PARTITION BY RANGE (sku);
 	CREATE TABLE kept PARTITION OF stock FOR VALUES FROM (0) TO (1000);
 	CREATE TABLE small0 PARTITION OF stock FOR VALUES FROM (1000) TO (1010);
 	CREATE TABLE small1 PARTITION OF stock FOR VALUES FROM (1010) TO (1020);
@@ -42,7 +43,8 @@ postgres:
   max_transaction_size: 32KiB
   tables: [{from: stock, key: "stock:{store}:sku"}, {from: stores, key: "store:{id}"}]
 views:
-  total: {from: "stock:{<store>}:<sku>", key: "total:<store>", aggregate: {units: sum(row.units), count: count()}}
+  total: {from: "stock:{<store>}:<sku>", key: "total:<store>",
+    aggregate: {units: sum(row.units), count: count(), balance: sum(row.balance)}}
   copy: {from: "stock:{<store>}:<sku>", key: "copy:<sku>:<store>", top: {limit: 1}}
   card: {from: "stock:{<store>}:<sku>", join: {shop: "store:{<store>}"}, key: "card:{<store>}:<sku>",
     select: {stock: row, name: shop.name}}`
@@ -51,19 +53,21 @@ views:
 const onlineRowsSQL = `SELECT json_object_agg(key, value) FROM (
 	SELECT keys.* FROM generate_series(1, 4) AS a, generate_series(900, 1419) AS b,
 		LATERAL (SELECT (SELECT to_jsonb(stock) FROM stock WHERE (store, sku) = (a, b)) AS fields) AS selected,
-		LATERAL (VALUES
-		(format('stock:{%s}:%s', a, b), fields), (format('copy:%s:%s', b, a), nullif(jsonb_build_array(fields),
-		'[null]')),
-		(format('card:{%s}:%s', a, b), CASE WHEN fields IS NOT NULL THEN jsonb_build_object('stock', fields, 'name',
-			'store') END)) AS keys
-	UNION ALL SELECT 'total:' || store, jsonb_build_object('units', sum(units), 'count',
-	count(*)) FROM stock GROUP BY store) AS rows (key, value)`
+		LATERAL (VALUES (format('stock:{%s}:%s', a, b), fields),
+			(format('copy:%s:%s', b, a), nullif(jsonb_build_array(fields), '[null]')),
+			(format('card:{%s}:%s', a, b),
+				CASE WHEN fields IS NOT NULL THEN jsonb_build_object('stock', fields, 'name', 'store') END)) AS keys
+	UNION ALL SELECT 'total:' || store, jsonb_build_object('units', sum(units), 'count', count(*), 'balance', 0)
+	FROM stock GROUP BY store) AS rows (key, value)`
 
 type onlineRun struct {
 	t       *testing.T
 	server  *pgtest.Server
 	cluster *localcluster.Cluster
 	client  *freshpath.Client
+	// writeMutex pauses writeTransfers. acknowledgedAt holds the time of each of its balances.
+	writeMutex     sync.Mutex
+	acknowledgedAt sync.Map
 }
 
 func startOnlineRun(t *testing.T, sourceCount int) *onlineRun {
@@ -86,6 +90,12 @@ func (r *onlineRun) newFlooredSession() *freshpath.Session {
 // requireRowsOfSQL compares the first answer of each key at a new floor with SQL.
 func (r *onlineRun) requireRowsOfSQL() {
 	r.t.Helper()
+	poller.WaitUntil(r.t, "the table was current", func() bool {
+		_, err := r.newFlooredSession().Get(r.t.Context(), "total:1")
+		return err == nil
+	})
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
 	session, expected := r.newFlooredSession(), pgtest.Query[map[string]json.RawMessage](r.server, onlineRowsSQL)
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(expected)), 1000) {
 		poller.WaitUntil(r.t, "the keys from "+keys[0]+" were answered", func() bool {
@@ -110,21 +120,47 @@ func (r *onlineRun) restartNodes(nodes string) {
 	}
 }
 
-// readSnapshots requires that no read is refused or sees a part of a transaction, until ctx ends.
+// writeTransfers moves one more unit of balance between two rows in each transaction, until ctx ends.
+func (r *onlineRun) writeTransfers(ctx context.Context) {
+	conn, err := pgx.Connect(r.t.Context(), pgtest.FormatURL(r.server))
+	if !assert.NoError(r.t, err) {
+		return
+	}
+	defer func() { _ = conn.Close(r.t.Context()) }()
+	const sql = "UPDATE stock SET balance = $1 * (1 - 2 * (sku - 900)) WHERE store = 1 AND sku IN (900, 901)"
+	for balance := 1; watch.Sleep(ctx, 5*time.Millisecond); balance++ {
+		r.writeMutex.Lock()
+		_, err := conn.Exec(r.t.Context(), sql, balance)
+		r.acknowledgedAt.Store(balance, time.Now())
+		if r.writeMutex.Unlock(); !assert.NoError(r.t, err) {
+			return
+		}
+	}
+}
+
+// readSnapshots requires that no read is refused, sees a part of a transaction or understates its age, until ctx ends.
 func (r *onlineRun) readSnapshots(ctx context.Context) {
 	for i := 0; watch.Sleep(ctx, 2*time.Millisecond); i++ {
-		keys := []string{"stock:{1}:900", fmt.Sprint("stock:{2}:", 900+i%100), "stock:{4}:999", "total:1",
+		keys := []string{"stock:{1}:900", "stock:{1}:901", fmt.Sprint("stock:{2}:", 900+i%100), "total:1",
 			"card:{3}:950"}
 		results, err := r.client.NewSession().GetMany(r.t.Context(), keys)
-		rows := make([]struct{ Units, Count int }, len(keys))
+		rows := make([]struct{ Units, Count, Balance int }, len(keys))
 		for i := 0; i < len(results) && err == nil; i++ {
 			if err = results[i].Err; err == nil {
 				err = json.Unmarshal(results[i].Value, &rows[i])
 			}
 		}
-		if !assert.NoError(r.t, err) || !assert.Equal(r.t, [2]int{rows[0].Units, rows[0].Units},
-			[2]int{rows[1].Units, rows[2].Units}) ||
-			!assert.Zero(r.t, rows[3].Units%rows[3].Count) {
+		if !assert.NoError(r.t, err) {
+			return
+		}
+		first, total := rows[0], rows[3]
+		differences := []int{
+			first.Units - rows[1].Units, first.Units - rows[2].Units, first.Balance + rows[1].Balance,
+			total.Units % total.Count, total.Balance,
+		}
+		missedAt, isMissed := r.acknowledgedAt.Load(first.Balance + 1)
+		if !assert.Equal(r.t, make([]int, len(differences)), differences) ||
+			isMissed && !assert.GreaterOrEqual(r.t, results[0].Age, results[0].MeasuredAt.Sub(missedAt.(time.Time))) {
 			return
 		}
 	}
@@ -135,14 +171,15 @@ func TestOnlineChangesRefuseNoRead(t *testing.T) {
 	t.Parallel()
 	r := startOnlineRun(t, 2)
 	ctx, stop := context.WithCancel(t.Context())
-	var readers sync.WaitGroup
-	defer readers.Wait()
+	var clients sync.WaitGroup
+	defer clients.Wait()
 	defer stop()
-	readers.Go(func() { r.readSnapshots(ctx) })
+	clients.Go(func() { r.readSnapshots(ctx) })
+	clients.Go(func() { r.writeTransfers(ctx) })
 	connectors := r.cluster.GetManifest().SelectNodes("source", "")
 	for i, format := range []string{
-		"UPDATE stock SET units = units + 1 + %d",
-		"ALTER TABLE stock ADD added%[1]d integer DEFAULT 7; UPDATE stock SET added%[1]d = NULL WHERE sku = 901",
+		"LOCK stock IN EXCLUSIVE MODE; UPDATE stock SET units = units + 1 + %d",
+		"ALTER TABLE stock ADD added%[1]d integer DEFAULT 7; UPDATE stock SET added%[1]d = NULL WHERE sku = 902",
 		"DROP TABLE small%d",
 		"DROP TABLE large%d",
 		"ALTER TABLE stock ALTER units TYPE integer USING units * 2 + %d",
@@ -174,10 +211,10 @@ func TestOutdatedTableAgesWithItsViews(t *testing.T) {
 		DELETE FROM stock WHERE sku = 903; INSERT INTO stock VALUES (1, 6, 1)`)
 	renamedAt, floored := time.Now(), r.newFlooredSession()
 	r.server.Execute("UPDATE stock SET units = 9 WHERE sku = 900; DELETE FROM stock WHERE sku = 901")
-	const row = `{"store":1,"sku":%d,"units":1,"unit":"kg"}`
+	const row = `{"store":1,"sku":%d,"units":1,"unit":"kg","balance":0}`
 	expected := map[string]string{
 		"stock:{1}:900": fmt.Sprintf(row, 900), "stock:{1}:901": fmt.Sprintf(row, 901), "stock:{1}:5": "",
-		"total:1":       `{"units":520,"count":520}`,
+		"total:1":       `{"units":520,"count":520,"balance":0}`,
 		"stock:{1}:902": fmt.Sprintf(row, 902), "stock:{1}:903": fmt.Sprintf(row, 903), "stock:{1}:6": "",
 		"copy:900:1": fmt.Sprintf("["+row+"]", 900), "copy:5:1": "",
 		"card:{1}:900": fmt.Sprintf(`{"stock":`+row+`,"name":"store"}`, 900),

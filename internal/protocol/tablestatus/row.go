@@ -48,7 +48,10 @@ func (r *StagedRow) AppendTo(buffer []byte) []byte {
 	}
 	buffer = codec.AppendBool(append(buffer, stagedPrefix...), r.IsRestored)
 	buffer = codec.AppendBool(codec.AppendUint(buffer, previous.Version), previous.IsFound)
-	return append(codec.AppendBool(codec.AppendBytes(buffer, previous.Value), r.Next != nil), r.Next...)
+	if buffer = codec.AppendBytes(buffer, previous.Value); r.Next == nil {
+		return buffer
+	}
+	return AppendDelta(buffer, previous.Value, r.Next)
 }
 
 // IsStaged reports whether value is from StagedRow.AppendTo.
@@ -56,19 +59,25 @@ func IsStaged(value []byte) bool {
 	return len(value) > len(stagedPrefix) && string(value[:len(stagedPrefix)]) == stagedPrefix
 }
 
-// DecodeStagedRow returns a row that aliases value.
+// DecodeStagedRow returns a row whose previous value aliases value.
 func DecodeStagedRow(value []byte) (row StagedRow, isStaged bool) {
+	row, delta, isStaged := decodePrevious(value)
+	if len(delta) > 0 {
+		row.Next = ApplyDelta(nil, row.Previous.Value, delta)
+	}
+	return row, isStaged
+}
+
+// decodePrevious returns the next value as a delta, which is empty for an absence.
+func decodePrevious(value []byte) (row StagedRow, delta []byte, isStaged bool) {
 	if !IsStaged(value) {
-		return row, false
+		return row, nil, false
 	}
 	decoder := codec.NewDecoder(value[len(stagedPrefix):])
 	row.IsRestored = decoder.ReadBool()
 	row.Previous.Version, row.Previous.IsFound = freshness.ReadIndex(&decoder), decoder.ReadBool()
 	row.Previous.Value = decoder.ReadBytes()
-	if decoder.ReadBool() {
-		row.Next = value[len(value)-len(decoder.ReadRemaining()):]
-	}
-	return row, decoder.Finish() == nil
+	return row, decoder.ReadRemaining(), !decoder.IsMalformed()
 }
 
 // AltersRows reports whether ResolveRow can change a row of a table that has no Cause.
@@ -76,10 +85,11 @@ func (s *Status) AltersRows() bool { return s.SwitchIndex != 0 || len(s.AddedFie
 
 // SelectStagedValue is ResolveRow without the added fields.
 func (s *Status) SelectStagedValue(stored Row) Row {
-	switch staged, isStaged := DecodeStagedRow(stored.Value); {
+	switch staged, _, isStaged := decodePrevious(stored.Value); {
 	case !isStaged:
 		return stored
 	case stored.Version <= s.SwitchIndex:
+		staged, _ = DecodeStagedRow(stored.Value)
 		return Row{Value: staged.Next, IsFound: staged.Next != nil, Version: s.SwitchIndex}
 	default:
 		return staged.Previous

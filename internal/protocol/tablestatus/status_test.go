@@ -29,7 +29,8 @@ func TestStatusKeepsTheInitialFormatUnlessItNeedsTheLaterOne(t *testing.T) {
 }
 
 func TestStagedRowHasItsNextValueFromTheSwitchOn(t *testing.T) {
-	for _, next := range [][]byte{nil, {}, []byte("next")} {
+	for _, next := range [][]byte{nil, {}, []byte("next"), []byte("previous"), []byte("previous previous"),
+		[]byte("pres")} {
 		staged := StagedRow{Previous: Row{Value: []byte("previous"), IsFound: true, Version: 2}, Next: next}
 		stored := Row{Value: staged.AppendTo(nil), IsFound: true, Version: 5}
 		_, isFailure := lookup.DecodeRowFailure(stored.Value)

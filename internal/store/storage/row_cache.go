@@ -7,6 +7,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
@@ -127,7 +128,8 @@ func (c *rowCache) applyGroup(group []change.Change, mayAdmit bool) {
 			entry = entrytable.Entry{Value: next.Value, ValidFrom: next.Index, Found: true}
 		}
 		switch wasResident, isStored := c.table.Overwrite(hashes[i], next.Key, &entry); {
-		case isStored || keyspace.IsPrivate(next.Key) || !wasResident && !mayAdmit:
+		case isStored || keyspace.IsPrivate(next.Key) || !wasResident &&
+			(!mayAdmit || tablestatus.IsStaged(next.Value)):
 		case len(entry.Value) > maxSmallValueBytes:
 			if c.table.GetStatistics().ResidentBytes < c.admissionBytes {
 				c.table.Put(hashes[i], next.Key, &entry)

@@ -2,7 +2,9 @@ package postgres
 
 import (
 	"bytes"
+	"fmt"
 	"net"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -149,4 +151,28 @@ func TestPatchDoesNotCompleteAnotherRow(t *testing.T) {
 	f.execute(holder, "SELECT pg_advisory_unlock(1)")
 	expected := pgtest.Query[map[string]string](f.server, "SELECT json_object_agg('price:' || id, to_json(prices)::text) FROM prices")
 	require.Equal(t, expected, c.waitUntilFresh().listCompleteRows())
+}
+
+// Each row fills a page.
+func TestLargeTableIsReadOnSeveralConnections(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fmt.Sprintf(`CREATE TABLE prices (id integer PRIMARY KEY, cents integer,
+		padding text STORAGE PLAIN);
+		INSERT INTO prices SELECT id, id, repeat('x', 5000) FROM generate_series(1, %d) AS id`, 2*chunkPageCount+10),
+		plainMapping)
+	var importCount atomic.Int64
+	f.configureConnector = func(c *Connector) {
+		interceptWrites(c, func(_ net.Conn, data []byte) {
+			if bytes.Contains(data, []byte("SET TRANSACTION SNAPSHOT")) {
+				importCount.Add(1)
+				f.server.Execute("UPDATE prices SET cents = cents + 1 WHERE id % 100 = 0")
+			}
+		})
+	}
+	c := f.startConnector("a").waitUntilFresh()
+	c.requireRowsOfQuery(valueSQL)
+	require.EqualValues(t, min(3, runtime.GOMAXPROCS(0))-1, importCount.Load())
+	require.Zero(t, c.countReloads())
+	f.server.Execute("ALTER TABLE prices ALTER cents TYPE integer USING -cents")
+	c.requireRowsOfQuery(valueSQL)
 }

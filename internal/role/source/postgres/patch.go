@@ -4,18 +4,23 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+	"github.com/betterfield/freshpath/internal/store/storage"
 )
 
 // A patch is a logical message with which one connector's loader changes the rows of all. It travels in the WAL, so
@@ -36,6 +41,9 @@ const (
 	patchCleanupEnd
 	// patchRestoration has restoration.rows.
 	patchRestoration
+	// patchDeltas is patchRows without versions, and with each value as a delta from the stored one. Every connector
+	// has the same stored value unless the key has changed since the load began.
+	patchDeltas
 )
 
 const (
@@ -44,6 +52,11 @@ const (
 	// maxPatchRate bounds the changes of a load, and maxPatchWALRate their WAL, in bytes per second.
 	maxPatchRate    = 96 << 20
 	maxPatchWALRate = 8 << 20
+	// The stored rows of a patch are read on up to maxLookupCount goroutines, because every later commit waits for
+	// that.
+	maxLookupCount, minRowsPerLookup = 4, 512
+	// maxDeltaFactor is about the most by which a patch is smaller than the rows that it writes.
+	maxDeltaFactor = 16
 	// maxDecodedPatchBytes exceeds patchBytes and one row.
 	maxDecodedPatchBytes = 4 * keyspace.MaxValueBytes
 )
@@ -72,11 +85,13 @@ func encodePatch(table *tableState, kind patchKind, changes change.Batch) []byte
 // decodePatch returns an empty loadID for a malformed patch.
 func decodePatch(patch []byte) (kind patchKind, loadID string, changes change.Batch) {
 	reader := codec.NewDecoder(patch)
+	var err error
 	if loadID = reader.ReadString(); loadID != "" {
-		return patchRows, loadID, reader.ReadRemaining()
+		changes = reader.ReadRemaining()
+	} else {
+		kind, loadID = patchKind(reader.ReadUint()), reader.ReadString()
+		changes, err = getPatchDecoder().DecodeAll(reader.ReadRemaining(), nil)
 	}
-	kind, loadID = patchKind(reader.ReadUint()), reader.ReadString()
-	changes, err := getPatchDecoder().DecodeAll(reader.ReadRemaining(), nil)
 	if err != nil || changes.Validate() != nil {
 		return kind, "", nil
 	}
@@ -85,12 +100,15 @@ func decodePatch(patch []byte) (kind patchKind, loadID string, changes change.Ba
 
 // applyPatch ignores a patch of an earlier load. The Store must hold every earlier commit.
 func (d *decoder) applyPatch(index freshness.CommitIndex, patch []byte) error {
+	// The acknowledgement arrives while the patch is applied.
+	d.requestHeartbeat()
 	kind, loadID, changes := decodePatch(patch)
+	d.pending = slices.Grow(d.pending, min(maxDeltaFactor*len(changes), patchBytes+patchBytes/2))
 	for _, table := range d.tableStates {
 		switch {
 		case table.getLoadID() != loadID:
-		case kind == patchRows:
-			return d.patchRows(index, table, changes)
+		case kind == patchRows || kind == patchDeltas:
+			return d.patchRows(index, table, kind, changes)
 		case kind == patchRestoration && table.start.IsStaging && len(changes) > 0:
 			return d.restorePreviousRows(index, table, changes)
 		case kind == patchBacklogEnd && table.hasBacklog():
@@ -113,28 +131,60 @@ func (d *decoder) visitStoredRows(
 	table *tableState, changes change.Batch, visit func(*change.Change, tablestatus.Row) error,
 ) error {
 	rowPrefix, leafPrefix := []byte(table.name+":"), []byte(formatLeafIndexPrefix(table.name))
+	var rows []patchedRow
 	for next := range changes.All() {
-		if !bytes.HasPrefix(next.Key, rowPrefix) && !bytes.HasPrefix(next.Key, leafPrefix) {
-			continue
+		if bytes.HasPrefix(next.Key, rowPrefix) || bytes.HasPrefix(next.Key, leafPrefix) {
+			rows = append(memory.GrowByDoubling(rows, 1), patchedRow{next: next})
 		}
-		stored, err := readStoredRow(d.Store, next.Key)
-		if err == nil {
-			err = visit(&next, stored)
-		}
+	}
+	var readers errgroup.Group
+	for part := range slices.Chunk(rows, max(minRowsPerLookup, len(rows)/maxLookupCount+1)) {
+		readers.Go(func() error {
+			return d.ReadInBulk(func(read storage.RowReader) error {
+				return readRows(read,
+					part)
+			})
+		})
+	}
+	err := readers.Wait()
+	for i := 0; i < len(rows) && err == nil; i++ {
+		err = visit(&rows[i].next, rows[i].stored)
+	}
+	return err
+}
+
+type patchedRow struct {
+	next   change.Change
+	stored tablestatus.Row
+}
+
+func readRows(readRow storage.RowReader, rows []patchedRow) error {
+	// An empty value must not become nil.
+	values := lookup.Arena{Storage: []byte{}}
+	for i := range rows {
+		value, version, err := readRow(rows[i].next.Key)
 		if err != nil {
 			return err
+		} else if version != 0 {
+			rows[i].stored = tablestatus.Row{Value: values.CopyBytes(value), IsFound: true, Version: version}
 		}
 	}
 	return nil
 }
 
-func (d *decoder) patchRows(index freshness.CommitIndex, table *tableState, changes change.Batch) error {
+func (d *decoder) patchRows(
+	index freshness.CommitIndex, table *tableState, kind patchKind, changes change.Batch,
+) error {
+	var buffer []byte
 	return d.visitStoredRows(table, changes, func(next *change.Change, stored tablestatus.Row) error {
 		if next.Kind == change.KindDelete {
 			next.Value = nil
 		}
 		isCurrent, err := d.checkPatchCondition(table, next, stored.Version)
-		if err == nil && !isCurrent {
+		if isCurrent && kind == patchDeltas && next.Value != nil {
+			buffer = tablestatus.ApplyDelta(buffer[:0], selectNextValue(stored.Value), next.Value)
+			next.Value = buffer
+		} else if err == nil && !isCurrent {
 			next.Value, isCurrent, err = d.completeRow(table, next)
 		}
 		// No other patch of this load holds a row that this one deletes, so that needs no tombstone.
@@ -173,20 +223,26 @@ type patchWriter struct {
 	kind    patchKind
 	changes change.Batch
 	sentAt  time.Time
+	delta   []byte
 }
 
 func (l *loader) newPatchWriter(kind patchKind) *patchWriter {
 	return &patchWriter{loader: l, kind: kind, sentAt: time.Now()}
 }
 
-// addRow deletes key if value is nil.
-func (w *patchWriter) addRow(ctx context.Context, key, value []byte) error {
+// addRow deletes key if value is nil. stored is its value in the Store, which may be staged.
+func (w *patchWriter) addRow(ctx context.Context, key, stored, value []byte) error {
 	// A receiver computes the slot, which would not compress.
 	next := change.Change{Key: key, Value: value}
 	if value == nil {
 		next.Kind = change.KindDelete
+	} else if w.kind == patchDeltas {
+		w.delta = tablestatus.AppendDelta(w.delta[:0], selectNextValue(stored), value)
+		next.Value = w.delta
 	}
-	w.changes = w.changes.Append(next)
+	if w.changes = w.changes.Append(next); w.kind != patchRows {
+		w.impliedBytes += len(stored)
+	}
 	return w.sendIfDue(ctx)
 }
 

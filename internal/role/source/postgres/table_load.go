@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
+	"github.com/betterfield/freshpath/internal/store/storage"
 )
 
 // loadTable emits the rows of a backlog if this connector knows them, and otherwise those that differ from the
@@ -15,10 +16,13 @@ import (
 func (l *loader) loadTable(ctx context.Context) error {
 	sorted := l.newSorter()
 	defer sorted.discard()
-	patches := l.newPatchWriter(patchRows)
+	patches := l.newPatchWriter(patchDeltas)
+	if l.table.Mapping == "" {
+		patches.kind = patchRows
+	}
 	isKnown, err := l.sortBacklog(ctx, sorted, patches)
 	if isKnown && err == nil {
-		err = emitRows(ctx, sorted, patches)
+		err = l.ReadInBulk(func(readRow storage.RowReader) error { return emitRows(ctx, sorted, readRow, patches) })
 	} else if err == nil {
 		sorted.discard()
 		if err = l.sortTable(ctx, sorted); err == nil {
@@ -72,14 +76,18 @@ func (l *loader) sortTable(ctx context.Context, sorted *sorter) error {
 	})
 }
 
-func emitRows(ctx context.Context, sorted *sorter, patches *patchWriter) error {
+func emitRows(ctx context.Context, sorted *sorter, readRow storage.RowReader, patches *patchWriter) error {
 	for {
 		key, value, err := sorted.popRow()
-		if err == nil {
-			err = patches.addRow(ctx, key, value)
-		}
 		if err != nil {
 			return ignoreEOF(err)
+		}
+		stored, _, err := readRow(key)
+		if err == nil {
+			err = patches.addRow(ctx, key, stored, value)
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
@@ -97,7 +105,7 @@ func (l *loader) emitDifferences(ctx context.Context, sorted *sorter, patches *p
 	// A nil end is above every key.
 	insertBefore := func(end []byte) (err error) {
 		for err == nil && sortErr == nil && (end == nil || bytes.Compare(key, end) < 0) {
-			err = patches.addRow(ctx, key, value)
+			err = patches.addRow(ctx, key, nil, value)
 			key, value, sortErr = sorted.popRow()
 		}
 		return cmp.Or(err, ignoreEOF(sortErr))
@@ -111,12 +119,13 @@ func (l *loader) emitDifferences(ctx context.Context, sorted *sorter, patches *p
 			expected = value
 			key, value, sortErr = sorted.popRow()
 		}
-		isFound := true
-		if staged, isStaged := tablestatus.DecodeStagedRow(storedValue); isStaged && l.table.start.IsStaging {
-			storedValue, isFound = staged.Next, staged.Next != nil
+		actual, isFound := storedValue, true
+		if l.table.start.IsStaging && tablestatus.IsStaged(storedValue) {
+			actual = selectNextValue(storedValue)
+			isFound = actual != nil
 		}
-		if isFound != (expected != nil) || !bytes.Equal(storedValue, expected) {
-			return patches.addRow(ctx, storedKey, expected)
+		if isFound != (expected != nil) || !bytes.Equal(actual, expected) {
+			return patches.addRow(ctx, storedKey, storedValue, expected)
 		}
 		return cmp.Or(patches.sendIfDue(ctx), ctx.Err())
 	}
@@ -128,15 +137,14 @@ func (l *loader) emitDifferences(ctx context.Context, sorted *sorter, patches *p
 	return insertBefore(nil)
 }
 
-// cleanUpRows replaces the staged rows of a table after their switch, which halves their size.
+// cleanUpRows replaces the staged rows of a table after their switch by plain ones.
 func (l *loader) cleanUpRows(ctx context.Context) error {
 	patches := l.newPatchWriter(patchCleanup)
 	err := scanRows(l.Store, l.table.name+":", func(key, value []byte) error {
 		if !tablestatus.IsStaged(value) {
 			return cmp.Or(patches.sendIfDue(ctx), ctx.Err())
 		}
-		patches.impliedBytes += len(value)
-		return patches.addRow(ctx, key, nil)
+		return patches.addRow(ctx, key, value, nil)
 	})
 	if err == nil {
 		err = patches.flushRows(ctx)

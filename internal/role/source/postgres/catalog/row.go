@@ -125,7 +125,7 @@ func (f *RowFormat) SplitKey(key string) (texts []string) {
 func (f *RowFormat) EncodeValue(key []byte, row []Field, previous []byte) []byte {
 	capacity := 2
 	for _, index := range f.ValueIndexes {
-		capacity += len(f.Columns[index].Name) + len(row[index].Text) + len(`"":"",`)
+		capacity += len(f.Columns[index].Name) + len(row[index].Text) + len(`"":":00",`)
 		if _, isFailure := lookup.DecodeRowFailure(previous); row[index].IsUnchanged && (previous == nil || isFailure) && bytes.IndexByte(key, longKeySeparator) < 0 {
 			return IncompleteValue
 		}
@@ -254,7 +254,7 @@ func appendScalar(buffer []byte, typeOID uint32, text []byte) []byte {
 		return append(buffer, "false"...)
 	case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID, pgtype.NumericOID:
 		// NaN and the infinities are strings.
-		if !bytes.ContainsAny(text, "NI") {
+		if last := text[max(0, len(text)-1):]; string(last) != "N" && string(last) != "y" {
 			return append(buffer, text...)
 		}
 	case hstoreOID:
@@ -263,7 +263,13 @@ func appendScalar(buffer []byte, typeOID uint32, text []byte) []byte {
 		return append(buffer, bytes.TrimSpace(text)...)
 	case pgtype.TimestampOID, pgtype.TimestamptzOID:
 		// The session's time zone is UTC.
-		text = []byte(strings.Replace(strings.Replace(string(text), " ", "T", 1), "+00", "+00:00", 1))
+		if date, rest, isFinite := bytes.Cut(text, []byte(" ")); isFinite {
+			clock, era, hasZone := bytes.Cut(rest, []byte("+00"))
+			if buffer = append(append(append(append(buffer, '"'), date...), 'T'), clock...); hasZone {
+				buffer = append(buffer, "+00:00"...)
+			}
+			return append(append(buffer, era...), '"')
+		}
 	}
 	return appendString(buffer, text)
 }
@@ -289,17 +295,20 @@ func appendHstore(buffer, text []byte) []byte {
 // appendString escapes only what JSON requires.
 func appendString(buffer, text []byte) []byte {
 	buffer = append(buffer, '"')
-	for _, character := range text {
+	copiedLength := 0
+	for i, character := range text {
+		if character >= ' ' && character != '"' && character != '\\' {
+			continue
+		}
+		buffer, copiedLength = append(buffer, text[copiedLength:i]...), i+1
 		switch {
-		case character == '"' || character == '\\':
-			buffer = append(buffer, '\\', character)
 		case character == '\n':
 			buffer = append(buffer, `\n`...)
 		case character < ' ':
 			buffer = fmt.Appendf(buffer, `\u%04x`, character)
 		default:
-			buffer = append(buffer, character)
+			buffer = append(buffer, '\\', character)
 		}
 	}
-	return append(buffer, '"')
+	return append(append(buffer, text[copiedLength:]...), '"')
 }
