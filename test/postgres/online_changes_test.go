@@ -113,11 +113,14 @@ func (r *onlineRun) requireRowsOfSQL() {
 	}
 }
 
+func (r *onlineRun) injectFault(kind localcluster.ActionKind, nodes string) {
+	_, err := r.cluster.InjectFault(r.t.Context(), localcluster.Action{Kind: kind, Nodes: nodes})
+	require.NoError(r.t, err)
+}
+
 func (r *onlineRun) restartNodes(nodes string) {
-	for _, kind := range []localcluster.ActionKind{localcluster.ActionKill, localcluster.ActionRestart} {
-		_, err := r.cluster.InjectFault(r.t.Context(), localcluster.Action{Kind: kind, Nodes: nodes})
-		require.NoError(r.t, err)
-	}
+	r.injectFault(localcluster.ActionKill, nodes)
+	r.injectFault(localcluster.ActionRestart, nodes)
 }
 
 // writeTransfers moves one more unit of balance between two rows in each transaction, until ctx ends.
@@ -247,6 +250,10 @@ func TestOutdatedTableAgesWithItsViews(t *testing.T) {
 	r.restartNodes("cache")
 	maps.DeleteFunc(expected, func(key, _ string) bool { return !strings.HasPrefix(key, "stock:") })
 	requireOutdatedRows()
+	// The cache has stored none of those answers, so they are escalated now.
+	r.injectFault(localcluster.ActionKill, "replica")
+	requireOutdatedRows()
+	r.injectFault(localcluster.ActionRestart, "replica")
 	_, err = writer.Exec(t.Context(), "COMMIT")
 	require.NoError(t, err)
 	r.requireRowsOfSQL()

@@ -69,9 +69,8 @@ func (s *tableState) describeOutdatedTable(floor freshness.CommitIndex) failure 
 	}
 }
 
-// observeOutdatedTable corrects the conditions of a read of an outdated table. No upstream has a later answer, unless
-// this stream lags. A key without an answer waits while the table has only just become outdated, as it does for any
-// DDL.
+// observeOutdatedTable corrects the conditions of a read of an outdated table. A key without an answer waits while the
+// table has only just become outdated, as it does for any DDL.
 func (t *tableRead) observeOutdatedTable(observed *readConditions) {
 	d := t.route.dataset
 	if statuses := d.rows.LoadStatuses(); statuses != nil {
@@ -86,25 +85,30 @@ func (t *tableRead) observeOutdatedTable(observed *readConditions) {
 		t.hasWaitedForTable = false
 		return
 	}
-	observed.needsFill, observed.mayEscalate = false, observed.mayEscalate && !t.isOnTarget(t.progress.Newest.Moment)
-	lacksAnswer := false
+	observed.needsFill = false
+	var lacksAnswer, lacksFill bool
 	for i := range t.tasks {
 		task := &t.tasks[i]
 		if item := task.item; item.State == lookup.StateAnswered {
 			task.isExhausted = true
 			t.stampOutdated(item)
 		}
-		task.isExhausted = task.isExhausted || task.item.Floor > t.status.LastValid.Through
+		hasLaterFloor := task.item.Floor > t.status.LastValid.Through
+		task.isExhausted = task.isExhausted || hasLaterFloor
+		lacksFill = lacksFill || task.item.State == lookup.StatePending && !hasLaterFloor
 		observed.needsFill = observed.needsFill || task.needsFill()
 		lacksAnswer = lacksAnswer || task.item.State == lookup.StatePending || task.item.AsOf > task.item.ValidThrough
 	}
 	if t.cause.code == lookup.CodeTableUnavailable {
-		t.cause, observed.isTerminated = failure{}, false
+		t.cause, observed.isTerminated, lacksFill = failure{}, false, false
 	}
+	// The source has no later answer either, so it only replaces a replica that fails or a stream that lags.
+	moment := t.status.Watermark.Moment
+	isUsable := t.isOnTarget(moment) || t.limits.MaxStale > 0
+	observed.mayEscalate = observed.mayEscalate && (lacksFill && isUsable || !t.isOnTarget(t.progress.Newest.Moment))
 	switch {
 	case observed.isComplete || observed.isTerminated || observed.isAhead || observed.needsFill || observed.mayEscalate:
-	case lacksAnswer && t.status.Watermark.Moment.ComputeAge(t.now) <= maxOutdatedWait &&
-		t.isOnTarget(t.progress.Newest.Moment):
+	case lacksAnswer && moment.ComputeAge(t.now) <= maxOutdatedWait && t.isOnTarget(t.progress.Newest.Moment):
 		observed.isAhead, t.requiredIndex = true, d.rows.GetPosition()+1
 		t.hasWaitedForTable = true
 	default:
