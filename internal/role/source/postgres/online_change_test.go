@@ -75,7 +75,7 @@ func TestAddedColumnNeedsNoLoad(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, schema+"; DELETE FROM prices WHERE id > 3; "+
-				"CREATE TYPE unit AS ENUM ('kg'); CREATE DOMAIN code AS text", wholeRowMapping)
+				"CREATE TYPE unit AS ENUM ('kg'); CREATE DOMAIN code AS integer", wholeRowMapping)
 			a := f.startConnector("a").waitUntilFresh()
 			f.url += immediateStreaming
 			b, start := f.startConnector("b").waitUntilFresh(), a.GetPosition()
@@ -92,7 +92,7 @@ func TestAddedColumnNeedsNoLoad(t *testing.T) {
 					UPDATE prices SET cents = %[1]d WHERE id = 3`, i, definition))
 				a.requireWholeRows()
 			}
-			f.server.Execute("ALTER TABLE prices ADD unit unit DEFAULT 'kg', ADD code code DEFAULT 'x'")
+			f.server.Execute("ALTER TABLE prices ADD unit unit DEFAULT 'kg', ADD code code DEFAULT 3")
 			a.requireWholeRows()
 			b.stop()
 			f.startConnector("b").requireWholeRows()
@@ -100,7 +100,7 @@ func TestAddedColumnNeedsNoLoad(t *testing.T) {
 			a.requireReadable(start)
 
 			// The stream does not describe these types.
-			f.server.Execute("ALTER TABLE prices ADD other code; UPDATE prices SET other = 'y' WHERE id = 2")
+			f.server.Execute("ALTER TABLE prices ADD other code; UPDATE prices SET other = 4 WHERE id = 2")
 			a.requireWholeRows()
 			// The rows of the first column with this name are not those of the second.
 			f.server.Execute("ALTER TABLE prices ADD twice text; UPDATE prices SET twice = 'a'; " +
