@@ -29,6 +29,22 @@ list_node_ticks() {
   done || true
 }
 
+# sample_roles PID... appends the name and the CPU nanoseconds of each node to roles.
+sample_roles() {
+  for pid; do
+    echo "$(grep -zA1 -x -- --name "/proc/$pid/cmdline" | tail -z -n1 | tr -d '\0') $EPOCHREALTIME" \
+      "$(cat "/proc/$pid"/task/*/schedstat | awk '{sum += $1} END {printf "%.0f", sum}')"
+  done >>"$directory/roles"
+}
+
+# report_roles prints the cores of each role and region between two calls of sample_roles.
+report_roles() {
+  awk 'NF < 3 { next }
+    $1 in at { cores = ($3 - used[$1]) / ($2 - at[$1]) / 1e9; sub(/-[0-9]+$/, "", $1); sums[$1] += cores; sums["all"] += cores; next }
+    { at[$1] = $2; used[$1] = $3 }
+    END { for (group in sums) printf "%s=%.3f\n", group, sums[group] }' "$directory/roles" | sort | xargs echo cores:
+}
+
 # start_cluster EXECUTABLE READ_RATE MAX_MEMORY [FLAG...] sets supervisor_pid.
 start_cluster() {
   printf 'escalation: {max_rate: %d}\ncache: {max_memory: %s}\n' $(($2 / 4)) "$3" >"$directory/config.yaml"
@@ -51,9 +67,11 @@ report_goodput() {
     wait_until $generator_pid grep -qsE "^ *${second}s " "$directory/load.log"
     [[ -v server_pids ]] || mapfile -t server_pids < <(list_server_pids $supervisor_pid)
     echo "$EPOCHREALTIME $(sum_cpu_ticks "${server_pids[@]}") $(sum_cpu_ticks $generator_pid)" >>"$directory/samples"
+    sample_roles "${server_pids[@]}"
     list_node_ticks >>"$directory/node_samples"
   done
   wait $generator_pid || true
+  report_roles
 
   awk -v ticks_per_core=$(((end_seconds - warmup_seconds) * $(getconf CLK_TCK))) '
     $1 in ticks { line = line sprintf(" %s=%d", $1, 1000 * ($2 - ticks[$1]) / ticks_per_core) }
