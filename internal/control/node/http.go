@@ -24,10 +24,7 @@ const (
 
 func (n *node) startHTTP() error {
 	n.registerMetrics()
-	n.startTask(n.samplePeakAge)
-	if role := n.env.Self.Role; role == topology.RoleSource || role == topology.RoleCache {
-		n.startTask(n.sampleRates)
-	}
+	n.startTask(n.sampleRates)
 	startingRoutes := n.newCommonRoutes()
 	startingRoutes.HandleFunc("/", func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Retry-After", "1")

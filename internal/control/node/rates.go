@@ -66,13 +66,26 @@ func takeCounterSample(metrics prometheus.Gatherer) counterSample {
 	return counterSample{totals: totals, takenAt: time.Now()}
 }
 
-// sampleRates keeps Status.Rates up to date until ctx ends. It runs without viewers too, because it
+// sampleRates keeps Status.Rates and the peak age up to date until ctx ends. It runs without viewers too, because it
 // records when an impairment began.
 func (n *node) sampleRates(ctx context.Context) {
 	samples := []counterSample{{takenAt: time.Now()}}
 	// startTimes are by path. That of commits has the empty key.
 	startTimes := map[string]time.Time{}
-	for watch.Sleep(ctx, sampleInterval) {
+	var ages []diagnosis.Age
+	for {
+		// The margin keeps the time of a sample from moving the next one to an earlier tick.
+		dueAt := time.Now().Add(watch.AlignDelay(n.env.Self.Name, sampleInterval+sampleInterval/20))
+		if !watch.Sleep(ctx, time.Until(dueAt)) {
+			return
+		}
+		// A paused node can catch up before it takes its next sample.
+		pause := diagnosis.Age(time.Since(dueAt))
+		report, err := n.getStatus().buildReport() // An empty report has an unknown age.
+		ages = n.recordPeakAge(ages, max(report.GetOwnAge(n.env.Self.Role), pause))
+		if role := n.env.Self.Role; role != topology.RoleSource && role != topology.RoleCache {
+			continue
+		}
 		oldest, newest := samples[0], takeCounterSample(n.options.Metrics)
 		samples = append(samples[max(0, len(samples)+1-rateSampleCount):], newest)
 		var increase, rates diagnosis.Rates
@@ -88,7 +101,7 @@ func (n *node) sampleRates(ctx context.Context) {
 			traffic.ImpairedMilliseconds = newest.takenAt.Sub(startTimes[name]).Milliseconds()
 			return traffic
 		}
-		if report, err := n.getStatus().buildReport(); err == nil && n.env.Self.Role == topology.RoleCache {
+		if err == nil && n.env.Self.Role == topology.RoleCache {
 			configuration := n.env.Config.Load()
 			rates.Commits = addDuration("", rates.Commits, report.CannotCommit)
 			paths := map[string]diagnosis.Traffic{}
