@@ -71,10 +71,12 @@ func (m *delayMeter) recordHandOver() { m.leaderDelay, m.windowCount = m.delays[
 
 // computeReport returns the delay that the member expects to have as a leader.
 func (m *delayMeter) computeReport() time.Duration {
+	// One disturbed window must not keep a member from taking over for three.
+	delay := max(m.delays[0], min(m.delays[1], m.delays[2]))
 	if m.windowStartedAt.Before(m.backoffEndsAt) {
-		return max(slices.Max(m.delays[:]), m.leaderDelay)
+		return max(delay, m.leaderDelay)
 	}
-	return slices.Max(m.delays[:])
+	return delay
 }
 
 // delaySampler is the timer of a delayMeter.

@@ -25,11 +25,18 @@ const (
 	targetFreshShare = 0.9999
 )
 
-// slowdowns are a slow machine, a stuttering one and a milder case.
-var slowdowns = []localcluster.Action{
-	{Kind: localcluster.ActionSlow, Fraction: 1.0 / 3, Period: 30 * time.Millisecond},
-	{Kind: localcluster.ActionSlow, Fraction: 1.0 / 3, Period: 100 * time.Millisecond},
-	{Kind: localcluster.ActionSlow, Fraction: 0.7, Period: 250 * time.Millisecond},
+// listSlowdowns returns a slow machine, a stuttering one and a milder case. Seeds above 1 vary their strengths.
+func (r *run) listSlowdowns() []localcluster.Action {
+	slowdowns := []localcluster.Action{
+		{Kind: localcluster.ActionSlow, Fraction: 1.0 / 3, Period: 30 * time.Millisecond},
+		{Kind: localcluster.ActionSlow, Fraction: 1.0 / 3, Period: 100 * time.Millisecond},
+		{Kind: localcluster.ActionSlow, Fraction: 0.7, Period: 250 * time.Millisecond},
+	}
+	for i := 0; i < len(slowdowns) && r.options.Seed > 1; i++ {
+		slowdowns[i].Fraction *= 0.5 + 0.75*r.random.Float64()
+		slowdowns[i].Period = time.Duration((0.7 + r.random.Float64()) * float64(slowdowns[i].Period)).Round(time.Millisecond)
+	}
+	return slowdowns
 }
 
 // injectSlowdown returns a label for the figures.
@@ -51,13 +58,13 @@ func (r *run) countSubscribers(name string) float64 {
 func runSlowGateway(r *run) {
 	calm := r.measureCalm()
 	r.reportValue("calm: read after an own write, p99", float64(calm.FindSeries(workload.SeriesOwnRead).P99), formatLatency)
-	for regionIndex, slowdown := range slowdowns {
+	for regionIndex, slowdown := range r.listSlowdowns() {
 		name := r.findBusiestNode(topology.RoleGateway, regions[regionIndex])
 		r.reportValue(name+": subscribers before", r.countSubscribers(name), formatCount)
 		label := r.injectSlowdown(slowdown, name)
 		onset := r.measureFor(3 * time.Second)
 		slow := r.measureFor(r.getDuration(10 * time.Second))
-		r.reportValue(label+": subscribers", r.countSubscribers(name), formatCount)
+		r.expectAtMost(label+": subscribers", r.countSubscribers(name), 0, formatCount)
 		r.heal()
 		r.expectTargetFreshShare(label+", first 3 s", onset.Interval)
 		r.expectTargetFreshShare(label, slow.Interval)
@@ -70,7 +77,7 @@ func runSlowGateway(r *run) {
 // runSlowLeader slows the leader in each way, and then all members, which must not keep changing their leader.
 func runSlowLeader(r *run) {
 	r.measureCalm()
-	for _, slowdown := range slowdowns {
+	for _, slowdown := range r.listSlowdowns() {
 		slowName := r.findLeader().Name
 		label := r.injectSlowdown(slowdown, slowName)
 		changeCount, handOverDelay := 0, time.Duration(0)
@@ -83,7 +90,7 @@ func runSlowLeader(r *run) {
 		r.sleep(3 * time.Second)
 	}
 	name := r.findLeader().Name
-	label := r.injectSlowdown(slowdowns[0], roleSource)
+	label := r.injectSlowdown(r.listSlowdowns()[0], roleSource)
 	changeCount, _ := r.watchLeader(name, r.getDuration(20*time.Second))
 	r.heal()
 	r.expectAtMost(label+": changes of leader", float64(changeCount), 0, formatCount)
