@@ -299,6 +299,7 @@ func (c *connection) dispatchJob() {
 	c.nextSequence += uint64(len(j.commands))
 	j.acquireStorage()
 	isFirst := !c.queue.isDraining.Load()
+	j.Batch.ArrivedAt = c.socket.GetInputTimestamp()
 	j.Batch.Arena.MayDeferValues = len(j.commands) > 1 && !j.isTransaction
 	j.Batch.Arena.MayBorrowValues = isFirst && c.socket.CanWriteParts()
 	isComplete := c.server.service.ReadResident(&j.Read) || c.server.service.ShedMisses(&c.turn, &j.Read)

@@ -17,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
+	"github.com/betterfield/freshpath/internal/transport/eventloop"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -89,7 +90,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	defer watching.Wait()
 	watching.Go(func() { s.watchAssignments(ctx) })
 	swept := delivery.NewListener(listener, s.env.Clock, s.startedAt, &s.env.ReplyMemory, s.countDrop)
-	swept.NodeName = s.env.Self.Name
+	swept.NodeName, swept.Loops = s.env.Self.Name, new(eventloop.Group)
 	wire.AcceptConnections(ctx, swept, s.connections, s.serveSocket)
 }
 

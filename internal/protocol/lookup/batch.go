@@ -77,7 +77,9 @@ type Batch struct {
 	WriteFloors []WriteFloor
 	// HasWaitedForFloor is set by the Reader, for the ResponseHeader.
 	HasWaitedForFloor bool
-	Arena             Arena
+	// ArrivedAt is the kernel's timestamp, in Unix nanoseconds, of the last input of the requests, or zero.
+	ArrivedAt int64
+	Arena     Arena
 }
 
 // Reset empties b and keeps its memory. It invalidates the values of all earlier answers.
@@ -87,7 +89,7 @@ func (b *Batch) Reset() {
 		clear(b.Items)
 	}
 	b.Arena.Reset()
-	b.RequestHeader, b.HasWaitedForFloor = RequestHeader{}, false
+	b.RequestHeader, b.HasWaitedForFloor, b.ArrivedAt = RequestHeader{}, false, 0
 	b.Items, b.RequestEnds, b.WriteFloors = b.Items[:0], b.RequestEnds[:0], b.WriteFloors[:0]
 }
 

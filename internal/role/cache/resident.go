@@ -33,7 +33,7 @@ func (c *Cache) ReadResident(batch *lookup.Batch) (isComplete bool) {
 		batch.RefusePending(awaitedSettingsReason)
 		return true
 	}
-	c.env.Freezes.WaitForHeartbeats()
+	c.env.Freezes.WaitForEarlierHeartbeats(batch.ArrivedAt)
 	current := c.layout.Load()
 	hidePartialRestore(current.config.Restore, batch)
 	current.hideEarlierEpochs(batch)

@@ -66,7 +66,7 @@ func newConn(accepted net.Conn, listener *Listener) *Conn {
 	for _, unset := range []*atomic.Int64{&c.burstReadAt, &c.fullBufferReadAt, &c.partialReadAt, &c.outputStartedAt, &c.probeStartedAt, &c.oldestProbeStartedAt, &c.outputDeclinedAt} {
 		unset.Store(math.MinInt64)
 	}
-	if tcp, isTCP := accepted.(*net.TCPConn); isTCP {
+	if tcp, isTCP := accepted.(wire.TCPSocket); isTCP {
 		c.raw, _ = tcp.SyscallConn() // It fails only for the zero TCPConn.
 		_ = c.raw.Control(func(fd uintptr) { c.descriptor = int32(fd) })
 		c.socket, c.arrivals.marks = newSocket(c), append(c.arrivals.firstMark[:0], arrivalMark{notBefore: listener.queueEmptyAt})

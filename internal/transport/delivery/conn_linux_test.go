@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/transport/eventloop"
 )
 
 type connPair struct {
@@ -28,6 +29,7 @@ func dialPair(t *testing.T) *connPair {
 	require.NoError(t, err)
 	p := &connPair{clock: &pausableClock{Clock: clock.NewRuntime()}}
 	p.listener = NewListener(inner, p.clock, p.clock.Now(), nil, func(string) { p.expiredCount.Add(1) })
+	p.listener.Loops = new(eventloop.Group)
 	client, err := net.Dial("tcp", inner.Addr().String())
 	require.NoError(t, err)
 	require.NoError(t, client.SetDeadline(time.Now().Add(20*time.Second)))

@@ -34,6 +34,8 @@ type inputTimer interface{ GetInputWait() time.Duration }
 type inputState struct {
 	requestArrival
 	unansweredInput
+	// timestamp is the result of GetInputTimestamp.
+	timestamp int64
 	// turnWaits are the last two waits of EndTurn.
 	turnWaits      [2]time.Duration
 	isInputLimited bool
@@ -72,6 +74,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return c.readCount, c.readErr
 }
 
+// GetInputTimestamp returns the lookup.Batch.ArrivedAt of the input so far. Only the reader may call it.
+func (c *Conn) GetInputTimestamp() int64 { return c.timestamp }
+
 // resumeReading precedes each wait for input.
 func (c *Conn) resumeReading() { c.wasReaderBusy = c.clock.Now().Sub(c.readAt) >= minBusyDuration }
 
@@ -98,6 +103,9 @@ func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 		c.hasInputEnded.Store(true)
 		return 0, io.EOF
 	default:
+		if c.timestamp = 0; !arrivedAt.IsZero() {
+			c.timestamp = arrivedAt.UnixNano()
+		}
 		notBefore, segmentWait := c.arrivals.recordRead(byteCount), startedAt.Sub(arrivedAt)
 		// While nothing reads, the kernel merges segments of any age, and keeps the latest timestamp.
 		if c.listener.wasPausedSince(notBefore, now) || c.wasReaderBusy && byteCount >= minBacklogBytes {

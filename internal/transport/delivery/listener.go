@@ -14,6 +14,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
+	"github.com/betterfield/freshpath/internal/transport/eventloop"
 )
 
 // sweepInterval is half of the most by which the wait of a request is overestimated while the process runs.
@@ -32,7 +33,10 @@ type Listener struct {
 	// NodeName lets the sweeps share the wakeups of the node's other timers.
 	NodeName string
 	// queue is nil, or a duplicate of the socket, on which a goroutine can wait without accepting.
-	queue       *os.File
+	queue *os.File
+	// Loops, if set before the first Accept, polls the sockets.
+	Loops *eventloop.Group
+
 	clock       clock.Clock
 	replyMemory *memory.Budget
 	onDropped   func(reason string)
@@ -94,6 +98,9 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, err
 		} else if err != nil {
 			return nil, err
+		}
+		if tcp, isTCP := accepted.(*net.TCPConn); isTCP && l.Loops != nil {
+			accepted = l.Loops.Adopt(tcp)
 		}
 		c := newConn(accepted, l)
 		if c.raw != nil {

@@ -220,6 +220,9 @@ func (r *responder) answerGroup() {
 	if g == nil {
 		return
 	}
+	if !r.isCorked {
+		g.batch.ArrivedAt = r.conn.GetInputTimestamp()
+	}
 	r.reader.ReadResident(&g.batch)
 	g.reopenOversizeItems()
 	now, header := r.Clock.Now(), lookup.ResponseHeader{NodeState: r.Admission.GetState()}

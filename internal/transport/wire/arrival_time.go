@@ -13,6 +13,9 @@ func (c *Conn) MeasureInputWait() time.Duration {
 	return 0
 }
 
+// GetInputTimestamp returns the lookup.Batch.ArrivedAt of the calls so far. Only the handler of ServeCalls may call it.
+func (c *Conn) GetInputTimestamp() int64 { return c.arrivals.timestamp }
+
 // MeasureFrameWait is MeasureInputWait for the latest frame, which the peer sent at sendTime on any of its clocks.
 // It is too long for frames that the network has delayed and then delivered together.
 func (c *Conn) MeasureFrameWait(sendTime time.Duration) time.Duration {

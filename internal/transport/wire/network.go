@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -13,6 +14,15 @@ import (
 type Network interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
 	Listen(ctx context.Context, address string) (net.Listener, error)
+}
+
+// TCPSocket is a net.TCPConn or an equivalent.
+type TCPSocket interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+	SetLinger(seconds int) error
+	SetReadBuffer(byteCount int) error
 }
 
 // TCP is the operating system's Network.

@@ -24,6 +24,8 @@ type arrivalEstimator struct {
 	notBefore, notAfter, emptyAt time.Duration
 	// readWait is how long the input of the last Read waited in the socket, and frameWait the maximum for the current frame.
 	readWait, frameWait time.Duration
+	// timestamp is the kernel's for the last Read, in Unix nanoseconds, or zero.
+	timestamp int64
 	// hasBacklog says that the last Read filled its buffer.
 	hasBacklog bool
 	// hasEmptied says that notBefore has advanced since sendTime was received.
@@ -44,10 +46,11 @@ func (e *arrivalEstimator) recordRead(isFull bool) {
 	now := time.Now()
 	readAt := now.Sub(e.origin)
 	e.hasEmptied = e.hasEmptied || e.emptyAt != e.notBefore
-	e.notBefore, e.notAfter = e.emptyAt, readAt
+	e.notBefore, e.notAfter, e.timestamp = e.emptyAt, readAt, 0
 	if e.timer != nil {
 		if arrivedAt := e.timer.GetArrivalTime(); !arrivedAt.IsZero() {
 			e.notAfter = max(readAt-max(0, now.Sub(arrivedAt)), e.notBefore)
+			e.timestamp = arrivedAt.UnixNano()
 		}
 	}
 	e.readWait = readAt - e.notAfter

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/transport/eventloop"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 )
 
@@ -24,7 +25,7 @@ import (
 //
 // The race detector learns of ordering through sockets from the syscall package, so its builds omit this.
 type rawSocket struct {
-	*net.TCPConn
+	TCPSocket
 	raw           syscall.RawConn
 	input, output transfer
 	// receiver and turns are the arguments of ReceiveInput, and serveEvents is handleEvent, bound once.
@@ -61,15 +62,15 @@ func AccelerateSocket(socket net.Conn) net.Conn {
 	if encrypted, isEncrypted := socket.(*tlsconn.Conn); isEncrypted {
 		encrypted.Conn = AccelerateSocket(encrypted.Conn)
 	}
-	tcp, isTCP := socket.(*net.TCPConn)
-	if !isTCP {
+	tcp, isTCP := socket.(TCPSocket)
+	if _, isAccelerated := socket.(EventSocket); !isTCP || isAccelerated {
 		return socket
 	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return socket
 	}
-	s := &rawSocket{TCPConn: tcp, raw: raw}
+	s := &rawSocket{TCPSocket: tcp, raw: raw}
 	s.input.attempt, s.output.attempt, s.serveEvents = s.attemptRead, s.output.attemptWrite, s.handleEvent
 	s.enableOption(unix.IPPROTO_TCP, unix.TCP_INQ)
 	return s
@@ -159,6 +160,12 @@ func (s *rawSocket) attemptRead(descriptor uintptr) (isDone bool) {
 // ReceiveInput implements EventSocket. New input wakes one call of RawConn.Read again, which a second call would miss.
 func (s *rawSocket) ReceiveInput(receiver Receiver, turns *memory.Turns) error {
 	s.receiver, s.turns, s.receiveErr = receiver, turns, nil
+	polled, isPolled := s.TCPSocket.(*eventloop.Socket)
+	if conn, isConn := receiver.(*connReceiver); isConn && isPolled {
+		set := conn.workingSet
+		set.Add(s)
+		polled.SetWorkingSet(&set)
+	}
 	err := s.raw.Read(s.serveEvents)
 	return cmp.Or(err, s.receiveErr)
 }

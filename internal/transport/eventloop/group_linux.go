@@ -1,0 +1,149 @@
+package eventloop
+
+import (
+	"cmp"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxLoopCount = 64
+	// The number of loops in use follows their load in each balanceInterval. It doubles above a load of
+	// maxLoadPercent, and falls by one if the others would then have less than minLoadPercent.
+	balanceInterval                = 20 * time.Millisecond
+	minLoadPercent, maxLoadPercent = 50, 75
+)
+
+var origin = time.Now()
+
+// Group runs as few loops as its load needs, and at most one for each processor. Its zero value is ready for use. The
+// loops end with the last socket.
+type Group struct {
+	// sockets is indexed by descriptor. An event for a closed one finds nil, or another socket that ignores it.
+	sockets atomic.Pointer[[]atomic.Pointer[Socket]]
+	// activeCount is the number of loops over which the sockets are spread.
+	activeCount atomic.Uint32
+	// balancedAt counts from origin.
+	balancedAt atomic.Int64
+	loops      [maxLoopCount]atomic.Pointer[loop]
+
+	mutex       sync.Mutex
+	socketCount int
+	lastID      uint32
+}
+
+// Adopt closes tcp, and returns a Socket of the same connection. Without a spare descriptor it returns tcp instead.
+func (g *Group) Adopt(tcp *net.TCPConn) net.Conn {
+	s := &Socket{group: g, localAddress: tcp.LocalAddr(), remoteAddress: tcp.RemoteAddr()}
+	s.input.wakeups, s.output.wakeups = make(chan bool, 1), make(chan bool, 1)
+	s.referenceCount.Store(1)
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return tcp
+	}
+	controlErr := raw.Control(func(fd uintptr) { s.descriptor, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if cmp.Or(controlErr, err) != nil {
+		return tcp
+	}
+	if g.addSocket(s) != nil {
+		s.release()
+		return tcp
+	}
+	_ = tcp.Close()
+	return s
+}
+
+func (g *Group) addSocket(s *Socket) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.socketCount++
+	g.lastID++
+	sockets := *cmp.Or(g.sockets.Load(), new([]atomic.Pointer[Socket]))
+	if s.descriptor >= len(sockets) {
+		grown := make([]atomic.Pointer[Socket], 2*s.descriptor+1)
+		for i := range sockets {
+			grown[i].Store(sockets[i].Load())
+		}
+		sockets = grown
+		g.sockets.Store(&grown)
+	}
+	if g.activeCount.Load() == 0 {
+		if err := g.activateLoopsLocked(1); err != nil {
+			return err
+		}
+	}
+	s.id, s.loop = g.lastID, g.loops[0].Load()
+	sockets[s.descriptor].Store(s)
+	return s.loop.addSocket(s)
+}
+
+// removeSocket precedes the close of its descriptor.
+func (g *Group) removeSocket(s *Socket) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	(*g.sockets.Load())[s.descriptor].Store(nil)
+	if g.socketCount--; g.socketCount > 0 {
+		return
+	}
+	g.activeCount.Store(0)
+	for i := range g.loops {
+		if l := g.loops[i].Swap(nil); l != nil {
+			// Close waits for the loop, which can be the caller.
+			go func() { _ = l.file.Close() }()
+		}
+	}
+}
+
+func (g *Group) activateLoopsLocked(count int) error {
+	for i := range count {
+		if g.loops[i].Load() != nil {
+			continue
+		}
+		l, err := newLoop()
+		if err != nil {
+			return err
+		}
+		g.loops[i].Store(l)
+		go l.run(g)
+	}
+	g.activeCount.Store(uint32(count))
+	return nil
+}
+
+// balanceLoops follows each round. Each socket moves at its next event.
+func (g *Group) balanceLoops(now time.Duration) {
+	balancedAt := g.balancedAt.Load()
+	interval := now - time.Duration(balancedAt)
+	if interval < balanceInterval || !g.balancedAt.CompareAndSwap(balancedAt, int64(now)) {
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	var totalPercent, highestPercent int
+	for i := 0; i < maxLoopCount && g.loops[i].Load() != nil; i++ {
+		percent := int(100 * g.loops[i].Load().busyTime.Swap(0) / int64(interval))
+		totalPercent, highestPercent = totalPercent+percent, max(highestPercent, percent)
+	}
+	switch count := int(g.activeCount.Load()); {
+	case count == 0:
+	case highestPercent > maxLoadPercent:
+		// A failure leaves the count as it is.
+		_ = g.activateLoopsLocked(min(2*count, runtime.GOMAXPROCS(0), maxLoopCount))
+	case totalPercent < (count-1)*minLoadPercent:
+		g.activeCount.Store(uint32(count - 1))
+	}
+}
+
+// rebalanceSocket runs on the loop of s, which holds a reference to it.
+func (g *Group) rebalanceSocket(s *Socket) {
+	// The addition raises an event for whatever is ready.
+	if next := g.loops[s.id%g.activeCount.Load()].Load(); next != s.loop && next.addSocket(s) == nil {
+		_ = unix.EpollCtl(s.loop.descriptor, unix.EPOLL_CTL_DEL, s.descriptor, nil)
+		s.loop = next
+	}
+}
