@@ -91,8 +91,8 @@ func (r *readState) findTableState(item *lookup.Item) *tableState {
 // readItems reports whether each of up to rowcache.MaxLocatedCount items has its outcome, computed rows
 // aside. Only keys of the node's slots have entries, so a hit needs no slot computation.
 func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
-	table := r.layout.store.Table
-	r.locator.LocateKeys(r.layout.getBaseDataset().rows, items)
+	// Computed rows have no entries, so a batch of them is never located.
+	table, isLocated := r.layout.store.Table, false
 	isComplete = true
 	var state *tableState
 	var entry entrytable.Entry
@@ -131,7 +131,10 @@ func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
 			state.route.applyViewRefusal(item)
 			continue
 		}
-		reservedBytes = 0
+		if !isLocated {
+			r.locator.LocateKeys(r.layout.getBaseDataset().rows, items)
+		}
+		reservedBytes, isLocated = 0, true
 		needsStamp := state.onTargetMoment == math.MaxUint64 || item.Floor > state.progress.Position
 		isResident := r.locator.GetEntry(i, item.Key, state.generation, needsStamp, &entry, copyValue)
 		if item.State == lookup.StateRefused {
