@@ -69,6 +69,8 @@ type job struct {
 	encodedCount int
 	// discardedCount of them have passed discardEncodedValues.
 	discardedCount int
+	// wasDeferred says that each of its commands is read again once the socket has space.
+	wasDeferred bool
 	// isTransaction says that the commands are the reads of one EXEC, after their kindSnapshot.
 	isTransaction bool
 	// shedKeyCount is the number of keys that literals refuse for overload.
@@ -121,7 +123,7 @@ func (j *job) release() {
 	}
 	clear(j.writes)
 	j.commands, j.literals, j.writes = j.commands[:0], j.literals[:0], j.writes[:0]
-	j.keyStorage, j.discardedCount = j.keyStorage[:0], 0
+	j.keyStorage, j.discardedCount, j.wasDeferred = j.keyStorage[:0], 0, false
 	j.encodedCount, j.shedKeyCount, j.valueBytes, j.sizeCheck.isValid, j.isTransaction = 0, 0, 0, false, false
 	jobPool.Put(j)
 }
@@ -187,6 +189,7 @@ func (j *job) discardAnswers() {
 		j.Batch.Items[i].Answer = lookup.Answer{}
 	}
 	j.releaseStorage()
+	j.wasDeferred = j.Batch.Arena.HasDeferredValues
 	j.Batch.Arena.HasDeferredValues, j.sizeCheck.isValid = false, false
 }
 

@@ -57,7 +57,7 @@ type repeater struct {
 // repeatReads serves the first command of jobs, and with it the following ones that need a repeat.
 func (r *repeater) repeatReads(c *connection, jobs []*job) {
 	head := jobs[0]
-	if c.server.env.ReplyMemory.IsUnderPressure() {
+	if head.wasDeferred || c.server.env.ReplyMemory.LimitsReadAhead() {
 		// A client that does not read then holds no values, and one that does is not refused for those of its pipeline.
 		r.Batch.Reset()
 		r.Batch.Arena.Storage, r.isOneByOne = nil, true

@@ -32,7 +32,7 @@ type Arena struct {
 	MaxValueBytes int
 	// AdmittedBytes of values are not refused for a full Budget, because they replace memory that it has admitted.
 	AdmittedBytes int
-	// MayDeferValues refuses values beyond memory.UnchargedBytes while the Budget is under pressure, and then sets
+	// MayDeferValues refuses values beyond memory.UnchargedBytes while Budget.LimitsReadAhead holds, and then sets
 	// HasDeferredValues. The owner reads their keys again.
 	MayDeferValues, HasDeferredValues bool
 	valueBytes                        int
@@ -82,7 +82,7 @@ func (a *Arena) reserveLargeValue(answer *Answer, byteCount int) bool {
 	switch roundedBytes := max(a.valueBytes, a.allocatedBytes) | (memory.UnchargedBytes - 1); {
 	case a.valueBytes > cmp.Or(a.MaxValueBytes, keyspace.MaxReadBytes):
 		answer.RefuseWithCode(CodeTooLarge, TooLargeReason)
-	case a.MayDeferValues && a.Memory.Budget.IsUnderPressure():
+	case a.MayDeferValues && a.Memory.Budget.LimitsReadAhead():
 		a.HasDeferredValues = true
 		answer.RefuseWithCode(CodeTooLarge, TooLargeReason)
 	case a.valueBytes <= a.AdmittedBytes:

@@ -59,6 +59,10 @@ func (b *Budget) GetUsedBytes() int { return int(b.usedBytes.Load()) }
 // IsUnderPressure reports whether memory must be taken back from clients that do not read. b may be nil.
 func (b *Budget) IsUnderPressure() bool { return b != nil && b.GetUsedBytes() > b.GetMaxBytes()/2 }
 
+// LimitsReadAhead reports whether pipelines must not copy values before their turn. That starts well below
+// IsUnderPressure, whose resets would otherwise let one burst fill b again and again. b may be nil.
+func (b *Budget) LimitsReadAhead() bool { return b != nil && b.GetUsedBytes() > b.GetMaxBytes()/4 }
+
 // Reservation is one owner's part of Budget. With a nil Budget it is unlimited.
 type Reservation struct {
 	Budget       *Budget
