@@ -11,7 +11,8 @@
 - **Second attempt, not kept:** a pipeline whose socket is full dropped its waiting values while half of the memory was used, to read them again in their turn. The growth was 368 and 383 MiB instead of 399 and 411 MiB.
   `GOGC=10` alone gave 373 and 380 MiB. The script allows 320 MiB, which the limit and its further quarter can fill by themselves.
 - **Third attempt, kept:** input buffers come from a pool, at most 256 connections are served at a time, and the unused ends of an arena's arrays are charged (they were 72 of 328 MiB).
-  That alone left the growth at 400 MiB, because values that no client read still filled the limit, twice, and the first filling was garbage during the second. So while half of the
-  memory is used, a pipeline copies only its first 128 KiB. It reads each further value once its socket has space, and holds nothing meanwhile. The growth is 258 to 261 MiB, and a pipeline that is read gets no refusal.
+  That alone left the growth at 400 MiB, because values that no client read still filled the limit, twice, and the first filling was garbage during the second. So while a quarter of the
+  memory is used, a pipeline copies only its first 128 KiB. It reads each further value once its socket has space, and holds nothing meanwhile. The growth is 206 to 218 MiB, and a pipeline that is read gets no refusal.
+  A threshold of half gave 255 to 290 MiB, but 516 to 729 MiB on busy cores: the resets of that pressure ended it each second, and the burst filled the memory again.
 - **Test:** `TestPipelineUnderPressureReadsEachValueInItsTurn`, `TestSmallBlockedWritesShareTheMemoryOfReplies` and `TestClosedSocketDoesNotKeepItsConnection`.
 - **Cost:** 1,024 full sockets shorten the time for which a client may accept no output to 1 s, and 2,048 get large reads refused.
