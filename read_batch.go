@@ -13,6 +13,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -45,10 +46,14 @@ func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, r
 	if len(keys) > keyspace.MaxBatchKeys {
 		return fmt.Errorf("%w: key count=%d exceeds the limit of %d", ErrInvalid, len(keys), keyspace.MaxBatchKeys)
 	}
+	prefetch.Load(s)
+	prefetch.Load(s.floors.Router)
+	c := s.client
+	prefetch.Load(c)
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	c := s.client
+	s.floors.Router.PrefetchRoutes()
 	defer c.openReads.EndRead()
 	if !c.openReads.AdmitRead(c.router, keys) {
 		for i := range results {

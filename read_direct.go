@@ -31,10 +31,11 @@ type directRead struct {
 func (d *directRead) findCommonRoute(c *Client, keys []string) bool {
 	finder := c.router.NewRouteFinder()
 	d.routes = finder.Table
+	common := finder.FindRoute(keys[0])
+	common.PrefetchPeers()
 	if d.table = finder.Table.FindTable(keyspace.GetTable(client.ViewBytes(keys[0]))); d.table == nil {
 		return false
 	}
-	common := finder.FindRoute(keys[0])
 	d.options = common.SelectReadOptions(finder.Slot)
 	for i, key := range keys {
 		if !isValidKeyOf(d.table, key) || i > 0 && finder.FindRoute(key) != common {
@@ -46,7 +47,6 @@ func (d *directRead) findCommonRoute(c *Client, keys []string) bool {
 
 // readDirectly reports false if it has done nothing. The values alias replyBuffer unless that is nil.
 func (s *Session) readDirectly(ctx context.Context, keys []string, results []Result, option ReadOption, replyBuffer *[]byte) (isDone bool, err error) {
-	prefetch.Load(s)
 	var d directRead
 	if len(keys) == 0 || s.client.localCache != nil || !d.findCommonRoute(s.client, keys) {
 		return false, nil

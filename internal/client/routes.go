@@ -7,18 +7,22 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"unique"
 	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
 )
 
 // maxReplies lets another cache of the group, and then another region, try a key that was refused or degraded.
 const maxReplies = 4
+
+const maxPrefetchedRoutes = 4
 
 // RouteTable maps keys to caches and paths. It is immutable.
 type RouteTable struct {
@@ -40,12 +44,20 @@ type RouteTable struct {
 // Route lists the caches of a slot range: its owner, the rest of the owner's group, and then the
 // owner in each other region.
 type Route struct {
+	owner       *routing.Peer
 	readOptions routing.ReadOptions
 	// rotations are readOptions with each other cache of the group in second position, so that the whole group
 	// shares the slots of an owner that is down or slow.
 	rotations []routing.ReadOptions
 	// groupIndexes holds, for each cache of the group, the index of the route that it owns. This one is first.
 	groupIndexes []int
+}
+
+// PrefetchPeers overlaps the cache misses on the way to the first of them.
+func (r *Route) PrefetchPeers() {
+	prefetch.Load(r.owner)
+	prefetch.LoadSlice(r.rotations)
+	prefetch.LoadSlice(r.readOptions.Peers)
 }
 
 func (r *Router) buildRouteTable(description *discovery.Description) (*RouteTable, error) {
@@ -67,8 +79,10 @@ func (r *Router) buildRouteTable(description *discovery.Description) (*RouteTabl
 	}
 	table.setFloorNames(description.FloorNames)
 	for i := range table.tables {
-		// A commit raises the table's write floor too.
 		described := &table.tables[i]
+		// A session's floors keep their names across refreshes, and equal pointers compare without a cache miss.
+		described.Name, described.Path = unique.Make(described.Name).Value(), unique.Make(described.Path).Value()
+		// A commit raises the table's write floor too.
 		described.AffectedPaths = append(described.AffectedPaths, writeFloorPrefix+described.Name)
 	}
 	ownedIndexes := map[string]int{}
@@ -95,7 +109,7 @@ func (r *Router) buildRouteTable(description *discovery.Description) (*RouteTabl
 		for slot := assignment.Slots.Start; slot < min(assignment.Slots.End, keyspace.SlotCount); slot++ {
 			table.routeIndexes[slot] = uint16(len(table.routes))
 		}
-		next.rotations = rotateFallbacks(next.readOptions)
+		next.owner, next.rotations = next.readOptions.Peers[0], rotateFallbacks(next.readOptions)
 		table.routes = append(table.routes, next)
 	}
 	return table, nil
@@ -132,6 +146,14 @@ type RouteFinder struct {
 	route        *Route
 	Slot         keyspace.Slot
 	taggedPrefix string
+}
+
+// PrefetchRoutes starts to load what the routing of a read uses.
+func (r *Router) PrefetchRoutes() {
+	prefetch.Load(r.Pool)
+	t := r.routes.Load()
+	prefetch.LoadSlice(t.tables)
+	prefetch.LoadSlice(t.routes[:min(len(t.routes), maxPrefetchedRoutes)])
 }
 
 // NewRouteFinder returns a finder on the current routes.

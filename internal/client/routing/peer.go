@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -23,6 +25,8 @@ const (
 	maxSilence = time.Second
 	// A node that was silent has missed as much of its stream, and stays ejected for 1/catchUpDivisor of that time.
 	catchUpDivisor = 4
+	// prefetchInterval keeps the reads of a busy connection from pulling its memory between processors.
+	prefetchInterval = time.Millisecond
 	// idleTimeout closes the connection of a Peer that nobody uses.
 	idleTimeout = 2 * time.Minute
 	// An ejection lasts minEjection, doubled up to maxEjection while the next one follows within
@@ -48,6 +52,9 @@ type Peer struct {
 	ranking
 	reportedState
 	throttle throttle
+	// workingSet is that of the open connection, or nil. prefetchedAt is the clock.Time of its last use.
+	workingSet   atomic.Pointer[prefetch.Set]
+	prefetchedAt atomic.Int64
 
 	// These belong to the goroutine of maintainConnection. silentAt is zero unless the node is silent.
 	silentAt      time.Time
@@ -108,6 +115,14 @@ func (p *Peer) FindCaller() *wire.Caller {
 		p.pool.startGoroutine(p.maintainConnection)
 	}
 	return p.link.Load().caller
+}
+
+// prefetchConnection precedes a read.
+func (p *Peer) prefetchConnection(now clock.Time) {
+	if set := p.workingSet.Load(); set != nil && now.Sub(clock.Time(p.prefetchedAt.Load())).Abs() >= prefetchInterval {
+		set.Load()
+		p.prefetchedAt.Store(int64(now))
+	}
 }
 
 // GetCaller returns the open connection. It waits for a first dial and for the one after a reset, but
@@ -201,6 +216,10 @@ func (p *Peer) runConnection(ctx context.Context) error {
 	defer caller.Close()
 	defer context.AfterFunc(ctx, caller.Close)()
 	defer p.isEjectedRepeatedly.Store(false)
+	workingSet := caller.GetWorkingSet()
+	workingSet.Add(p.link)
+	p.workingSet.Store(&workingSet)
+	defer p.workingSet.Store(nil)
 	p.report.Store(nil)
 	p.endEjection()
 	p.endSilence(caller)

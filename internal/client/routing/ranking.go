@@ -106,12 +106,18 @@ func (p *Peer) estimateLatency() time.Duration {
 	return p.GetRoundTrip()
 }
 
+// isSlowerThan usually leaves next, which is not in the processor's cache, unread.
+func (p *Peer) isSlowerThan(next *Peer) bool {
+	latency := p.estimateLatency()
+	return latency > slowMargin && latency > slowFactor*next.estimateLatency()+slowMargin
+}
+
 // divertsRead reports whether a read should go to next, because p has long been much slower. It never moves a queue there.
 func (p *Peer) divertsRead(next *Peer, now clock.Time) bool {
 	score, balancedAt := p.slowScore.Load(), p.balancedAt.Load()
 	if now.Sub(clock.Time(balancedAt)).Abs() >= balanceInterval && p.balancedAt.CompareAndSwap(balancedAt, int64(now)) {
 		switch {
-		case p.estimateLatency() <= slowFactor*next.estimateLatency()+slowMargin || p.isWaitingForFloors(now):
+		case !p.isSlowerThan(next) || p.isWaitingForFloors(now):
 			score = max(score-1, 0)
 		case p.estimateExcess(now) > 0:
 			// The node has confirmed it.
@@ -132,7 +138,7 @@ func (o *ReadOptions) selectFirstPeer(now clock.Time) *Peer {
 		return nil
 	}
 	first := o.Peers[0]
-	if first.IsEjected() {
+	if first.prefetchConnection(now); first.IsEjected() {
 		first = o.replaceEjectedPeer()
 	} else if len(o.Peers)-o.RemotePeerCount > 1 && first.divertsRead(o.Peers[1], now) {
 		return o.Peers[1]

@@ -13,24 +13,29 @@ const (
 	// The open calls of a slow connection are scanned at most every minAlarmInterval, plus intervalPerSlot for each.
 	intervalPerSlot  = 100 * time.Nanosecond
 	minAlarmInterval = time.Millisecond
+	// With replies minIdleGap apart, stopping the timer after each is cheaper than the goroutine of its expiry.
+	minIdleGap = 5 * time.Millisecond
 	// StallDuration is how late a timer fires after a stall of this process. Replies may then be waiting in
 	// the socket, so the peer gets as long again before it is blamed.
 	StallDuration = 5 * time.Millisecond
 )
 
 func (c *Caller) setAlarmTimerLocked(alarmAt time.Duration) {
-	delay := alarmAt - time.Since(c.origin)
 	c.nextAlarmAt = alarmAt
-	if c.alarmTimer == nil {
-		c.alarmTimer = time.AfterFunc(delay, c.raiseDueAlarms)
-	} else {
-		c.alarmTimer.Reset(delay)
-	}
+	c.alarmTimer.Reset(alarmAt - time.Since(c.origin))
+}
+
+func (c *Caller) stopAlarmTimerLocked() {
+	c.nextAlarmAt, c.isAlarmPostponed = 0, false
+	c.alarmTimer.Stop()
 }
 
 func (c *Caller) raiseDueAlarms() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.nextAlarmAt == 0 {
+		return
+	}
 	now := time.Since(c.origin)
 	if c.isAlarmPostponed = !c.isAlarmPostponed && now-c.nextAlarmAt > StallDuration; c.isAlarmPostponed {
 		c.setAlarmTimerLocked(now + StallDuration)

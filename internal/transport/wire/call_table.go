@@ -16,6 +16,9 @@ const (
 type callTable struct {
 	slots       []callSlot
 	freeIndexes []uint32
+	// The arrays are the first memory of the slices, so that those are prefetched with the Caller.
+	slotArray      [2]callSlot
+	freeIndexArray [2]uint32
 }
 
 type callSlot struct {

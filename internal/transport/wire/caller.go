@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 )
 
 // ErrNotSent marks the failure of a call that the peer has certainly not received.
@@ -31,11 +35,16 @@ type Caller struct {
 	origin  time.Time
 	queue   requestQueue
 	latency sharedLatency
+	// repliedAt is a time.Duration.
+	repliedAt atomic.Int64
 	// replies is the memory of dispatchGroup.
 	replies []receivedReply
+	// callSet holds the objects that starting a call uses.
+	callSet prefetch.Set
+	// replyArray is the first memory of replies, so that it is prefetched with the Caller.
+	replyArray [1]receivedReply
 	// The fields below are guarded by Conn.mutex, so that starting a call takes one lock.
-	calls     callTable
-	repliedAt time.Duration
+	calls callTable
 	// unansweredCount includes abandoned calls.
 	unansweredCount int
 	congestion      congestion
@@ -55,9 +64,18 @@ func (e *Endpoint) DialCaller(ctx context.Context, address string, service Servi
 		conn.pacer = &e.pacer
 	}
 	caller := &Caller{Conn: conn, origin: time.Now()}
+	caller.replies = caller.replyArray[:0]
+	caller.calls.slots, caller.calls.freeIndexes = caller.calls.slotArray[:0], caller.calls.freeIndexArray[:0]
+	caller.alarmTimer = time.AfterFunc(math.MaxInt64, caller.raiseDueAlarms)
+	caller.alarmTimer.Stop()
+	conn.AddWorkingSet(caller, caller.alarmTimer)
+	caller.callSet = conn.workingSet
 	go caller.dispatchReplies()
 	return caller, nil
 }
+
+// GetWorkingSet returns the objects that a call uses.
+func (c *Caller) GetWorkingSet() prefetch.Set { return c.callSet }
 
 // StartCall queues a request without blocking. Requests arrive in the order of their StartCall.
 // Either it returns an error that wraps ErrNotSent, or callback runs once unless the call is abandoned.
@@ -130,9 +148,8 @@ func (c *Caller) AbandonCall(id CallID) bool {
 
 // MeasureSilence returns the time since the last reply, to an abandoned call too, or since the handshake.
 func (c *Caller) MeasureSilence() time.Duration {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return time.Since(c.origin) - c.repliedAt
+	repliedAt := time.Duration(c.repliedAt.Load())
+	return time.Since(c.origin) - repliedAt
 }
 
 // Call sends a request and waits for its reply.
@@ -189,15 +206,16 @@ func (c *Caller) takeCallbacks(replies []receivedReply) (awaitsReplies bool) {
 			replies[i].callback = c.calls.remove(replies[i].id)
 		}
 	}
-	c.repliedAt = now
-	c.unansweredCount -= len(replies)
+	gap := now - time.Duration(c.repliedAt.Swap(int64(now)))
+	if c.unansweredCount -= len(replies); c.unansweredCount == 0 && gap >= minIdleGap {
+		c.stopAlarmTimerLocked()
+	}
 	c.latency.store(latency)
 	c.recordFinishedCalls(finishedCount)
 	return c.unansweredCount > 0
 }
 
 func (c *Caller) dispatchReplies() {
-	c.AddWorkingSet(c)
 	err := c.receiveGroups(c.dispatchGroup, c.GetCloseCause)
 	c.failCalls(fmt.Errorf("connection to %s lost: %w", c.Peer.Name, err))
 }
@@ -231,9 +249,7 @@ func (c *Caller) failCalls(err error) {
 	c.mutex.Lock()
 	callbacks := c.calls.removeAll()
 	c.recordFinishedCalls(len(callbacks))
-	if c.alarmTimer != nil {
-		c.alarmTimer.Stop()
-	}
+	c.stopAlarmTimerLocked()
 	c.mutex.Unlock()
 	for _, callback := range callbacks {
 		callback(nil, err)
