@@ -1,17 +1,20 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
@@ -226,9 +229,30 @@ func (n *Node) reconcileMembership() {
 	}
 }
 
-// MakeStandalone proposes that the group takes no further member, which Status.IsStandalone then shows. It returns
-// ErrNotLeader unless this member leads and has applied every earlier change.
+// MakeStandalone returns once the group takes no further member, also after a power loss of this one. It returns
+// ErrNotLeader unless this member leads, has applied every earlier change, and commits within standaloneTimeout.
 func (n *Node) MakeStandalone() error {
+	const standaloneTimeout = 2 * time.Second
+	err, deadline := n.proposeStandalone(), time.Now().Add(standaloneTimeout)
+	var commitIndex uint64
+	for isRecorded := false; err == nil && !isRecorded; {
+		if !watch.Sleep(n.lifetime, tickInterval) || time.Now().After(deadline) {
+			return ErrNotLeader
+		}
+		err = n.callLoop(func() error {
+			if n.membership.IsStandalone {
+				// A restart applies only the entries that the log records as committed.
+				commitIndex = cmp.Or(commitIndex, n.writes.hardState.Commit)
+				isRecorded = n.log.GetHardState().Commit >= commitIndex
+				n.writes.pending.needsSync = n.writes.pending.needsSync || !isRecorded && !n.writes.isBusy
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+func (n *Node) proposeStandalone() error {
 	return n.callLoop(func() error {
 		n.processReady()
 		state, placement := n.raft.BasicStatus(), n.env.Topology.Load()
