@@ -1,6 +1,6 @@
 # Event loops for the Redis protocol
 
-The loops were built, kept for one release, and removed. The last section has the reason.
+The loops were built, kept for one release, and removed. The last section has the reason. [short-read-path.md](short-read-path.md) has their successors.
 
 ## Problem
 With a goroutine for each connection, a single GET was just below the peers, 10,000 connections cost 0.63 of Valkey's
