@@ -22,6 +22,16 @@ These runs had 2 M keys, four caches of 36 MB, and all replicas on one core, on 
 
 A warming cache does not send its reads to its sibling, which has room for only its own half and fills from the same replicas.
 
+## Result
+`scenario cold-region --scale 0.03` was 100% fresh and warm in 0.16 to 0.38 s, with no escalation in the one run examined, with and without disks, in three runs. Its caches have only 1 MiB.
+
+**The target of 99.99% at 65% of capacity is not shown.** With 2 M keys at 12,000 reads/s, on four cores of a machine whose load average was about 100, wiped caches were warm in 5.7 to 6.0 s and
+sent nothing to the source. But the next 20 s were 92.7% fresh, at a p99 of 1.55 s. The calm p99 was 1.28 s there. On ten starved cores at 50,000 reads/s, neither the earlier commit nor this one
+passed the calm phase. So the limit on fills has no measured gain of its own yet.
+
+By the profile, the partitions of that region cost about 1.5 s of one replica core, so a p99 of 150 ms probably needs the checkpoint of entries. Cheaper steps are to take half of the
+partitions from another region's replicas, and to keep the partition policy from making some 100 transfers a second that end as too large, as it did after these restarts.
+
 ## A change of `max_memory`
 A second store would need both sizes at once, and a second stream. Instead the table reserves address space, and changes its limit in place. Only the page size, which bounds a value,
 cannot change in place. It is constant from 256 MiB on, so below that the table is copied under its lock. A fixed page size would have kept a grown cache from holding larger values.
