@@ -19,7 +19,8 @@ const maxSetCount = 12
 func (s *Set) Add(objects ...any) {
 	for _, object := range objects {
 		if value := reflect.ValueOf(object); value.Kind() == reflect.Pointer && !value.IsNil() && s.count < maxSetCount {
-			s.addresses[s.count], s.byteCounts[s.count] = value.UnsafePointer(), uint16(min(value.Type().Elem().Size(), maxBytes))
+			s.addresses[s.count] = value.UnsafePointer()
+			s.byteCounts[s.count] = uint16(min(value.Type().Elem().Size(), maxBytes))
 			s.count++
 		}
 	}

@@ -163,7 +163,7 @@ func (c *Conn) DetachInput() net.Conn {
 	return &detachedConn{Conn: c, input: c.Conn, direct: direct, timer: timer}
 }
 
-// maxDirectWriteBytes is the largest write that bypasses Conn. Such writes hardly add to the rate that unsentLimit follows.
+// maxDirectWriteBytes is the largest write that bypasses Conn. Such writes hardly affect unsentLimit.
 const maxDirectWriteBytes = 16 << 10
 
 // detachedConn copies what a short call needs, so that Conn can stay out of the processor's cache.

@@ -36,7 +36,7 @@ func (t *turn) readInput(receiver Receiver, read func([]byte) (int, error)) (isI
 }
 
 // Receive passes the plaintext input to receiver until either fails, and returns that error, or io.EOF.
-// On a TCP socket it holds no buffer while it waits, and each read with its handling takes one of turns, which may be nil.
+// On a TCP socket it holds no buffer while it waits, and each read takes one of turns, which may be nil.
 func (c *Conn) Receive(receiver Receiver, turns *memory.Turns) error {
 	if c.socket == nil {
 		// TryWrite can block.

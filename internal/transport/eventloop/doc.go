@@ -1,8 +1,8 @@
 // Package eventloop polls the sockets of a node's clients in place of the Go runtime.
 //
 // The runtime wakes a goroutine for each ready socket, and a second thread for each burst of them. A loop instead runs
-// the callback of a waiting RawConn.Read itself, so a burst takes one thread and one stack, which stay in the processor's
-// cache. Such a callback must not wait for a peer. journal/short-read-path.md has the measurements.
+// the callback of a waiting RawConn.Read itself, so a burst takes one thread and one stack, which stay in the
+// processor's cache. Such a callback must not wait for a peer. journal/short-read-path.md has the measurements.
 //
 // Invariants, each with the test that checks it:
 //

@@ -15,8 +15,8 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 )
 
-// A callback is slow if it exceeds maxInlineDuration, or minBusyDuration and 1/busyDivisor of the time since the previous
-// one. The next then runs on its own goroutine, which the runtime gives to any idle processor.
+// A callback is slow if it exceeds maxInlineDuration, or minBusyDuration and 1/busyDivisor of the time since the
+// previous one. The next then runs on its own goroutine, which the runtime gives to any idle processor.
 const (
 	maxInlineDuration = 250 * time.Microsecond
 	minBusyDuration   = 40 * time.Microsecond

@@ -125,7 +125,8 @@ func TestKeyUpdate(t *testing.T) {
 	require.NotEqual(t, writeSecret, c.writer.secret)
 
 	c, sender := newRecordPair(t)
-	requireRecords(t, c, sender.appendRecord(nil, contentHandshake, []byte{messageKeyUpdate, 0, 0, 1, updateRequested}), "", "")
+	request := sender.appendRecord(nil, contentHandshake, []byte{messageKeyUpdate, 0, 0, 1, updateRequested})
+	requireRecords(t, c, request, "", "")
 	require.True(t, c.writer.isUpdateRequested.Load())
 }
 
@@ -168,10 +169,10 @@ func TestIrregularRecords(t *testing.T) {
 		"only padding":          {[]record{{0, "\x00"}}, "", "without padding 0"},
 		"empty":                 {append(emptyRecords[1:], record{contentData, "a"}), "a", ""},
 		"too many empty":        {emptyRecords, "", "exceed the limit of 16"},
-		"long plaintext":        {[]record{{contentData, string(make([]byte, maxPlaintextBytes+1))}}, "", "plaintext length=16386"},
+		"long plaintext":        {[]record{{contentData, string(make([]byte, maxPlaintextBytes+1))}}, "", "length=16386"},
 		"long ciphertext":       {[]record{{contentData, string(make([]byte, maxCiphertextBytes))}}, "", "length=16657"},
 		"unknown type":          {[]record{{20, "\x01"}}, "", "type=20"},
-		"fatal alert":           {[]record{{contentData, "a"}, {contentAlert, "\x02\x2a"}}, "a", "remote error: tls: bad certificate"},
+		"fatal alert":           {[]record{{contentData, "a"}, {contentAlert, "\x02\x2a"}}, "a", "bad certificate"},
 		"user canceled":         {[]record{{contentAlert, "\x01\x5a"}, {contentData, "a"}}, "a", ""},
 		"data after close":      {[]record{{contentAlert, "\x01\x00"}, {contentData, "a"}}, "", "EOF"},
 		"ticket from a client":  {[]record{{contentHandshake, "\x04\x00\x00\x00"}}, "", "message: type=4"},

@@ -18,7 +18,7 @@ var inputPool = memory.NewBufferPool(readBufferBytes)
 
 // inputState belongs to the reader of a Conn.
 type inputState struct {
-	// workingSet is loaded during each read's system call, because a lightly loaded connection has left the processor's cache.
+	// workingSet is loaded during each read's system call, because an idle connection leaves the processor's cache.
 	workingSet prefetch.Set
 	input      memory.InputBuffer
 	// offeredBytes is the size of the last socket read's buffer.

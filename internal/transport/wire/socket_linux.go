@@ -144,7 +144,8 @@ func (s *rawSocket) receive(descriptor uintptr, data []byte) (int, syscall.Errno
 	if s.arrivedAt = 0; unread.header.Level == syscall.SOL_SOCKET && unread.header.Type == syscall.SCM_TIMESTAMPNS {
 		s.arrivedAt, unread = unread.data.Nano(), &controls[1]
 	}
-	s.isDrained = unread.header.Level == unix.IPPROTO_TCP && unread.header.Type == unix.TCP_CM_INQ && int32(unread.data.Sec) == 0
+	s.isDrained = unread.header.Level == unix.IPPROTO_TCP && unread.header.Type == unix.TCP_CM_INQ &&
+		int32(unread.data.Sec) == 0
 	return int(count), 0
 }
 
