@@ -117,22 +117,28 @@ func (r *Router) adoptDescription(reply *describeReply) error {
 	return err
 }
 
-// fetchDescription asks the known caches in order, and adopts their replies until one has recent settings.
-func (r *Router) fetchDescription(ctx context.Context) error {
-	var knownTag string
-	var peers []*routing.Peer
-	if routes := r.routes.Load(); routes != nil {
-		knownTag, peers = routes.tag, routes.listDescribingPeers()
+// listCandidates returns the caches to ask for a description, in order. routes is nil before the first.
+func (r *Router) listCandidates(routes *RouteTable) (peers []*routing.Peer) {
+	if routes != nil {
+		peers = routes.listDescribingPeers()
 	}
 	for _, address := range r.options.Addresses {
 		if peer := r.Pool.GetPeer(address); !slices.Contains(peers, peer) {
 			peers = append(peers, peer)
 		}
 	}
-	timeout, stagger, maxStagger := describeTimeout, describeStagger, describeStagger
-	if knownTag == "" {
-		timeout, maxStagger = handshakeTimeout-maxInitialStagger, maxInitialStagger
+	return peers
+}
+
+// fetchDescription asks the known caches in order, and adopts their replies until one has recent settings.
+func (r *Router) fetchDescription(ctx context.Context) error {
+	var knownTag string
+	timeout, stagger, maxStagger := handshakeTimeout-maxInitialStagger, describeStagger, maxInitialStagger
+	routes := r.routes.Load()
+	if routes != nil {
+		knownTag, timeout, maxStagger = routes.tag, describeTimeout, describeStagger
 	}
+	peers := r.listCandidates(routes)
 	ctx, cancel := context.WithTimeout(ctx, timeout+time.Duration(len(peers))*maxStagger)
 	defer cancel()
 	replies := make(chan describeReply, len(peers))
