@@ -63,7 +63,7 @@ func List() []Scenario {
 		{"near-capacity", "lagging replicas, lagging builders and an outage, on pinned nodes at 90% of their capacity", setup{shape: withGateways, coreCount: 8}, runNearCapacity},
 		{"overload", "twice the capacity of pinned nodes in reads, then in writes, for 20 s", setup{shape: withGateways, coreCount: 4}, runOverload},
 		{"overload-by-path", "twice the capacity of pinned nodes in reads, from 100 clients in each region",
-			setup{coreCount: 1, clientCount: 100}, runOverloadByPath},
+			setup{shape: localcluster.Shape{Sources: 1, Replicas: 1, Caches: 1}, coreCount: 1, clientCount: 100}, runOverloadByPath},
 		{"slow-cache-machine", "the caches of the only region with clients, short of CPU time",
 			setup{shape: withGateways, hasOneClientRegion: true}, runSlowCacheMachine},
 		{"client-storm", "1,000 clients of one region start together",

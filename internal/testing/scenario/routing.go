@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -59,18 +58,32 @@ func runClientStorm(r *run) {
 		float64(r.clients.CountDials())/float64(r.scenario.setup.clientCount*len(localCaches)), 1.1, formatNumber)
 }
 
-// runOverloadByPath offers every region twice its capacity in reads.
-func runOverloadByPath(r *run) {
-	capacity, probes := r.findCapacity(workload.Rates{Reads: cmp.Or(r.options.ReadRate, 4*r.computeSearchStart().Reads)})
-	var peakGoodput float64
-	for _, probe := range probes {
-		peakGoodput = max(peakGoodput, probe.ComputeRate(probe.Reads.FreshCount))
+// findPeakGoodput raises the reads until a tenth of them are not answered.
+func (r *run) findPeakGoodput() (peakGoodput float64) {
+	for rate := 4 * r.computeSearchStart().Reads; r.ctx.Err() == nil; rate *= searchFactor {
+		r.setRates(workload.Rates{Reads: rate})
+		r.sleep(time.Second)
+		step := r.measureFor(2 * time.Second)
+		goodput := step.ComputeRate(step.Reads.FreshCount)
+		if peakGoodput = max(peakGoodput, goodput); goodput < 0.9*rate {
+			break
+		}
 	}
-	r.reportValue("capacity: reads/s", capacity.Reads, formatCount)
+	return peakGoodput
+}
+
+// runOverloadByPath offers every region twice its peak goodput in reads.
+func runOverloadByPath(r *run) {
+	peakGoodput := r.findPeakGoodput()
+	capacity := workload.Rates{Reads: peakGoodput}
+	r.reportValue("capacity: reads/s", peakGoodput, formatCount)
+	r.setRates(scaleRates(capacity, 0.5))
+	r.sleep(8 * time.Second)
 	r.setRates(scaleRates(capacity, 2))
 	overload := r.measureFor(r.getDuration(20 * time.Second))
 	r.expectFresh("twice the capacity", overload.Interval, pathOrders)
 	r.expectAtLeast("twice the capacity: goodput / peak", overload.ComputeRate(overload.Reads.FreshCount)/peakGoodput, 0.9, formatShare)
+	r.reportValue("twice the capacity: never sent by the generator", overload.Reads.ComputeShare(overload.Reads.DroppedCount), formatShare)
 	r.expectWithin("twice the capacity: answered p99", overload.Reads.AnsweredP99, 50*time.Millisecond)
 	r.setRates(scaleRates(capacity, 0.5))
 	r.sleep(2 * time.Second)
