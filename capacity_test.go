@@ -70,6 +70,9 @@ func (c *modelCache) answerItems(items []lookup.Item) {
 func (c *modelCache) ReadResident(batch *lookup.Batch) bool {
 	var cost time.Duration
 	for items := range batch.IterateRequests() {
+		if len(items) == 0 {
+			continue
+		}
 		cost += ownReadCost
 		c.lookupCount.Add(1)
 		if !c.ownedSlots.Contains(keyspace.ComputeSlot(items[0].Key)) {

@@ -15,6 +15,8 @@ cores of a busy machine, one run each. This replaces the 5 s without hedges afte
 
 Two caches with 15% of a core each, at 16,000 reads/s from a client that pays 30 ms to the next region: 43.9% fresh at a p99 of 967 ms before, and 100% at 36 ms after.
 
+Eight Redis clients whose cache forwarded to such a shard had 751 errors in 2,617 reads before, and none in 2,436 after, at a p99 of 38 ms.
+
 | step (model, two regions, all load in one) | goodput at 1.6 and 2.4 times a region's capacity |
 | --- | --- |
 | A node that asks to move half of its own reads gets none of another's | 1.48 and 1.03. The other region was overloaded and idle in turns, for seconds each. With 500 real clients, 19% of the reads were fresh. |
@@ -58,4 +60,7 @@ A client of 20 reads/s asked for the routes once in 40 requests. It now does onc
 
 ## What remains
 - The first 2 s are not free of refusals if the other region has little to spare, or the caches have a tenth of their speed and the clients are many: 89 to 99% are then answered (model).
-- 3,000 TLS clients that all dial at the same instant, on the four cores that also run the cluster, time out in `Dial`. The generator dials 128 at a time.
+- `scenario overload-by-path`, with three regions on one core, misses its targets in the first 4 s: order status was 93.7% fresh over 15 s, and the answered p99 856 ms. Goodput was 20,000 to 32,000/s then,
+  and about 39,000/s afterwards. Inferred: clients dial and hedge to regions whose state they do not know yet, and those defer the replies that would tell them. A probe before the first use is untested.
+- 3,000 TLS clients that all dial at the same instant, on the four cores that also run the cluster, time out in `Dial`. The generator dials 128 at a time. Six such processes opened 30,007 connections in 33 s, and no read failed.
+- A handshake timeout of 10 s for every dial failed the simulation: a handshake whose node lost power delayed the next. It applies only in `Dial`.

@@ -12,8 +12,6 @@ const (
 	maxInitialConnections = 16
 	// A handshake is waited for during handshakeWaitFactor times as long as the first took, and at least describeStagger.
 	handshakeWaitFactor = 4
-	// handshakeTimeout outlasts the queue of a fleet that starts. A handshake that is repeated has wasted its work.
-	handshakeTimeout = 10 * time.Second
 )
 
 // connectToRegion connects to one cache at a time. Clients that start together then have one handshake each in

@@ -133,7 +133,7 @@ func (r *Router) listCandidates(routes *RouteTable) (peers []*routing.Peer) {
 // fetchDescription asks the known caches in order, and adopts their replies until one has recent settings.
 func (r *Router) fetchDescription(ctx context.Context) error {
 	var knownTag string
-	timeout, stagger, maxStagger := handshakeTimeout-maxInitialStagger, describeStagger, maxInitialStagger
+	timeout, stagger, maxStagger := routing.StartDialTimeout-maxInitialStagger, describeStagger, maxInitialStagger
 	routes := r.routes.Load()
 	if routes != nil {
 		knownTag, timeout, maxStagger = routes.tag, describeTimeout, describeStagger

@@ -20,7 +20,7 @@ func newNetwork(dial dialerNetwork) wire.Network {
 type resettingNetwork struct{ wire.Network }
 
 func (n resettingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	// The kernel's retransmissions would back off for the whole handshakeTimeout.
+	// The kernel's retransmissions would back off for the whole routing.StartDialTimeout.
 	ctx, cancel := context.WithTimeout(ctx, wire.DialTimeout)
 	defer cancel()
 	socket, err := n.Network.Dial(ctx, address)

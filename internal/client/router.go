@@ -65,7 +65,8 @@ func DialRouter(ctx context.Context, options RouterOptions) (*Router, error) {
 		return nil, err
 	}
 	r.Pool = routing.NewPool(r.endpoint, wire.ServiceClient, r.clock)
-	r.Pool.DialTimeout = handshakeTimeout
+	r.Pool.IsStarting.Store(true)
+	defer r.Pool.IsStarting.Store(false)
 	startedAt := time.Now()
 	if err := r.RefreshRoutes(ctx); err != nil {
 		r.Pool.Close()

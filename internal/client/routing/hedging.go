@@ -288,8 +288,8 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 	awaitsEarlierPeer := slices.ContainsFunc(earlier, attempt.mayReply)
 	h.replyCount++
 	if result.progress == progressShed {
-		// The node can have deferred the read for longer than maxRefusalLatency.
-		h.isShed, h.timeout = true, min(h.timeout, time.Since(h.startedAt)+maxRefusalLatency)
+		// The node can have deferred the read for longer than maxRefusalLatency. The retry usually needs no dial.
+		h.isShed, h.timeout = true, min(h.timeout, time.Since(h.startedAt)+maxRefusalLatency/2)
 	} else if h.options.RequiresFresh && !awaitsEarlierPeer && !h.isShed {
 		h.timeout = min(h.timeout, maxRefusalLatency)
 	}

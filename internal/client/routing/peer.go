@@ -207,7 +207,11 @@ func (p *Peer) endSilence(caller *wire.Caller) {
 }
 
 func (p *Peer) runConnection(ctx context.Context) error {
-	dialCtx, cancel := context.WithTimeout(ctx, p.pool.DialTimeout)
+	timeout := wire.DialTimeout
+	if p.pool.IsStarting.Load() {
+		timeout = StartDialTimeout
+	}
+	dialCtx, cancel := context.WithTimeout(ctx, timeout)
 	caller, err := p.pool.endpoint.DialCaller(dialCtx, p.Address, p.pool.service)
 	cancel()
 	if err != nil {

@@ -5,18 +5,23 @@ package routing
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
+// StartDialTimeout outlasts the queue of handshakes of a fleet that starts. Later it would delay the replacement of a
+// handshake whose node has lost power.
+const StartDialTimeout = 10 * time.Second
+
 // Pool holds one Peer for each address of one service.
 type Pool struct {
 	// RetryBudget is shared by every request to the Pool's peers.
 	RetryBudget RetryBudget
-	// DialTimeout may be changed before the first dial.
-	DialTimeout time.Duration
+	// IsStarting gives new dials StartDialTimeout instead of wire.DialTimeout.
+	IsStarting atomic.Bool
 
 	endpoint *wire.Endpoint
 	service  wire.Service
@@ -38,8 +43,8 @@ type Pool struct {
 func NewPool(endpoint *wire.Endpoint, service wire.Service, nodeClock clock.Clock) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Pool{
-		RetryBudget: RetryBudget{windowStart: time.Now()}, DialTimeout: wire.DialTimeout,
-		endpoint: endpoint, service: service, clock: nodeClock, ctx: ctx, cancel: cancel, peers: map[string]*Peer{},
+		RetryBudget: RetryBudget{windowStart: time.Now()},
+		endpoint:    endpoint, service: service, clock: nodeClock, ctx: ctx, cancel: cancel, peers: map[string]*Peer{},
 	}
 }
 

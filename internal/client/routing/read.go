@@ -275,7 +275,7 @@ func (r *Read) handleOverload(peer *Peer) (isRetriable bool) {
 	}
 	if r.throttle == &peer.throttle && !r.isUnsent && excess >= minThrottleExcess &&
 		now.Sub(r.sentAt) < maxThrottleLatency {
-		r.throttle.recordShedRead(r.shedRank)
+		r.throttle.recordShedRead(r.shedRank, now)
 	}
 	return false
 }
