@@ -200,6 +200,17 @@ func TestOnlineChangesRefuseNoRead(t *testing.T) {
 	}
 }
 
+// The stored rows are the same before and after, but the restarted cache and the builder have them with the column.
+func TestDroppedColumnLeavesCachesAndViews(t *testing.T) {
+	t.Parallel()
+	r := startOnlineRun(t, 1)
+	r.server.Execute("ALTER TABLE stock ADD note text DEFAULT 'a'")
+	r.restartNodes("cache")
+	r.requireRowsOfSQL()
+	r.server.Execute("ALTER TABLE stock DROP note")
+	r.requireRowsOfSQL()
+}
+
 func TestOutdatedTableAgesWithItsViews(t *testing.T) {
 	t.Parallel()
 	r := startOnlineRun(t, 1)

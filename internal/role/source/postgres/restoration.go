@@ -101,7 +101,5 @@ func (d *decoder) restorePreviousRows(index freshness.CommitIndex, table *tableS
 		status.LastValid = tablestatus.Interval{From: freshness.CommitIndex(from), Through: header.Index}
 		status.restoration, status.changedAt = nil, 0
 	}
-	next := table.clone()
-	next.start.Backlog, next.backlogLog = backlog{Index: index, Cause: table.start.Backlog.Cause}, nil
-	return d.replaceState(index, next)
+	return d.restartLoad(index, table)
 }

@@ -102,6 +102,7 @@ func ignoreEOF(err error) error {
 // emitDifferences merges the rows of sorted with those of the Store.
 func (l *loader) emitDifferences(ctx context.Context, sorted *sorter, patches *patchWriter) error {
 	key, value, sortErr := sorted.popRow()
+	addedFields := tablestatus.Status{AddedFields: l.table.start.AddedFields}
 	// A nil end is above every key.
 	insertBefore := func(end []byte) (err error) {
 		for err == nil && sortErr == nil && (end == nil || bytes.Compare(key, end) < 0) {
@@ -124,7 +125,9 @@ func (l *loader) emitDifferences(ctx context.Context, sorted *sorter, patches *p
 			actual = selectNextValue(storedValue)
 			isFound = actual != nil
 		}
-		if isFound != (expected != nil) || !bytes.Equal(actual, expected) {
+		// Caches and views keep rows with their added fields, which the end of the load removes only from the status.
+		if isFound != (expected != nil) || !bytes.Equal(actual, expected) ||
+			!bytes.Equal(addedFields.ResolveRow(tablestatus.Row{Value: actual}).Value, actual) {
 			return patches.addRow(ctx, storedKey, storedValue, expected)
 		}
 		return cmp.Or(patches.sendIfDue(ctx), ctx.Err())

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -100,6 +101,14 @@ func (d *decoder) beginBacklog(index freshness.CommitIndex, table *tableState, b
 	}
 	d.reportLoad(state, begun.Cause)
 	return d.replaceState(index, state)
+}
+
+// restartLoad voids the patches that loaders of table have yet to commit. It leaves a backlog, because such a loader
+// can still mark the record as loaded.
+func (d *decoder) restartLoad(index freshness.CommitIndex, table *tableState) error {
+	next := table.clone()
+	next.start.Backlog, next.backlogLog = backlog{Index: index, Cause: cmp.Or(table.start.Backlog.Cause, table.Cause)}, nil
+	return d.replaceState(index, next)
 }
 
 func (d *decoder) reportLoad(table *tableState, cause string) {
