@@ -9,8 +9,9 @@ import (
 	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
-// noticeTicks lets a branchNotice, and the revocation of the watermarks, leave before the member stops.
-const noticeTicks = 4
+// noticeTicks lets a branchNotice, and the revocation of the watermarks, leave before the member stops. It takes
+// four ticks after those that share the wakeup in which the branch is found.
+const noticeTicks = steadyTicks - 1 + 4
 
 // pendingRestart is the state of a member that has found that it is on a branch. It takes no proposal, read or raft message.
 type pendingRestart struct {
