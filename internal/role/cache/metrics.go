@@ -116,6 +116,9 @@ func newMetrics(c *Cache) *metrics {
 	for kind, label := range [fetchKindCount]string{"fill", "inputs", "source", "warmup"} {
 		m.fetchedKeys[kind], m.fetchCalls[kind] = fetchedKeys.WithLabelValues(label), fetchCalls.WithLabelValues(label)
 	}
+	for _, outcome := range []string{"loaded", "copied", "too_large", "failed"} {
+		m.partitionLoads.WithLabelValues(outcome)
+	}
 	return m
 }
 
