@@ -83,8 +83,8 @@ func decodePrevious(value []byte) (row StagedRow, delta []byte, isStaged bool) {
 // AltersRows reports whether ResolveRow can change a row of a table that has no Cause.
 func (s *Status) AltersRows() bool { return s.SwitchIndex != 0 || len(s.AddedFields) > 0 }
 
-// SelectStagedValue is ResolveRow without the added fields.
-func (s *Status) SelectStagedValue(stored Row) Row {
+// selectStagedValue is ResolveRow without the added fields.
+func (s *Status) selectStagedValue(stored Row) Row {
 	switch staged, _, isStaged := decodePrevious(stored.Value); {
 	case !isStaged:
 		return stored
@@ -98,11 +98,13 @@ func (s *Status) SelectStagedValue(stored Row) Row {
 
 // ResolveRow returns the row for which a stored row of the table stands. It does not change its own result.
 func (s *Status) ResolveRow(stored Row) Row {
-	row := s.SelectStagedValue(stored)
+	row := s.selectStagedValue(stored)
+	// A staged row that no cleanup has reached has the version of the last switch, which need not be its own.
+	writtenAt := min(row.Version, stored.Version)
 	for i := range s.AddedFields {
 		field := &s.AddedFields[i]
 		// A row failure is no object.
-		if row.Version >= field.Index || !bytes.HasPrefix(row.Value, []byte("{")) {
+		if writtenAt >= field.Index || !bytes.HasPrefix(row.Value, []byte("{")) {
 			continue
 		}
 		if !field.isPresentIn(row.Value) {
@@ -112,9 +114,7 @@ func (s *Status) ResolveRow(stored Row) Row {
 			row.Value = lookup.EncodeRowFailure(fmt.Sprintf("with column %q its value exceeds the limit of %d bytes",
 				field.Name, keyspace.MaxValueBytes))
 		}
-		if i+1 == len(s.AddedFields) || s.AddedFields[i+1].Index > field.Index {
-			row.Version = field.Index
-		}
+		row.Version = max(row.Version, field.Index)
 	}
 	return row
 }

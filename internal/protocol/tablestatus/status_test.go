@@ -44,6 +44,12 @@ func TestStagedRowHasItsNextValueFromTheSwitchOn(t *testing.T) {
 	require.Equal(t, [][]byte{unknownPrevious, large}, [][]byte{decoded.Previous.Value, decoded.Next})
 }
 
+func TestRowOfAnEarlierSwitchGetsAddedFields(t *testing.T) {
+	status := Status{SwitchIndex: 9, AddedFields: []AddedField{{5, "a", `"a":7`}}}
+	stored := Row{Value: (&StagedRow{Next: []byte(`{"id":1}`)}).AppendTo(nil), IsFound: true, Version: 3}
+	require.Equal(t, Row{[]byte(`{"id":1,"a":7}`), true, 9}, status.ResolveRow(stored))
+}
+
 func TestEarlierRowsGetAddedFields(t *testing.T) {
 	status := Status{AddedFields: []AddedField{{5, "a", `"a":null`}, {5, "b.c", `"b.c":7`}, {8, "d", `"d":""`}}}
 	failure := string(lookup.EncodeRowFailure("too large"))

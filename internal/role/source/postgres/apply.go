@@ -173,7 +173,7 @@ func (d *decoder) replaceRow(
 ) {
 	switch {
 	case table.stagesKey(key):
-		staged := tablestatus.StagedRow{Previous: table.describeRows().SelectStagedValue(stored), Next: value}
+		staged := tablestatus.StagedRow{Previous: table.describeRows().ResolveRow(stored), Next: value}
 		if !stored.IsFound {
 			staged.Previous.Version = table.getLoadIndex()
 		}

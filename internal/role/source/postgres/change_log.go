@@ -279,7 +279,7 @@ func (l *changeLog) addPreviousSizes(store *storage.Store, byteCount, maxBytes i
 			stored, err := readStoredRow(store, key)
 			if err != nil {
 				return 0, err
-			} else if byteCount += len(status.SelectStagedValue(stored).Value); byteCount > maxBytes {
+			} else if byteCount += len(status.ResolveRow(stored).Value); byteCount > maxBytes {
 				return 0, errTransactionTooLarge
 			}
 		}
