@@ -1,10 +1,7 @@
 package rowcache
 
 import (
-	"iter"
-
 	"github.com/betterfield/freshpath/internal/protocol/change"
-	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
 // decodedChanges holds the changes of one segment with their hashes. A sink fills it before it takes
@@ -26,18 +23,4 @@ func (c *decodedChanges) decodeBatch(batch change.Batch) (remaining change.Batch
 		c.changes, c.hashes = append(c.changes, next), append(c.hashes, change.ComputeKeyHash(next.Key))
 	}
 	return batch
-}
-
-// iteratePrefetched yields each hash and change, and overlaps the cache misses of their entries in table.
-func (c *decodedChanges) iteratePrefetched(table *entrytable.Table) iter.Seq2[uint64, *change.Change] {
-	return func(yield func(uint64, *change.Change) bool) {
-		for i, hash := range c.hashes {
-			if i%entrytable.PrefetchCount == 0 {
-				table.Prefetch(c.hashes[i:])
-			}
-			if !yield(hash, &c.changes[i]) {
-				return
-			}
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package rowcache
 
 import (
+	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
@@ -71,12 +72,53 @@ func (l *Locator) LocateKeys(d *Dataset, items []lookup.Item) {
 				addresses, recordBytes = append(addresses, address), max(recordBytes, key.rows.GetMeanRecordBytes())
 			}
 		}
-		// The lines span a record of the mean size. The processor's own prefetcher continues a longer one.
-		prefetch.LoadLines(nil, addresses, min(cacheLineBytes, recordBytes/3+1))
+		prefetchRecords(addresses, recordBytes)
 	}
 	if len(cursors) > 0 {
 		l.table.Locate(cursors)
 	}
+}
+
+// prefetchRecords loads lines that span a record of meanBytes. The processor's own prefetcher continues a longer one.
+func prefetchRecords(addresses []int, meanBytes int) {
+	prefetch.LoadLines(nil, addresses, min(cacheLineBytes, meanBytes/3+1))
+}
+
+// locateChanges sets partitions to those of up to MaxLocatedCount changes, and starts to load their records. The caller
+// holds the Store's lock.
+func (x *partitionDirectory) locateChanges(changes []change.Change, hashes []uint64, partitions []*trackedPartition) {
+	buckets := x.buckets.Load()
+	if buckets == nil {
+		return
+	}
+	var ids [MaxLocatedCount]prefixID
+	for i := range changes {
+		ids[i] = identifyPrefix(changes[i].Key)
+		partitions[i] = x.getBucket(*buckets, ids[i]).Load()
+		prefetch.Load(partitions[i])
+	}
+	var complete [MaxLocatedCount]*partition.Rows
+	for i := range changes {
+		if partitions[i] = partitions[i].searchChain(ids[i], changes[i].Key); partitions[i] != nil {
+			complete[i] = partitions[i].rows.Load()
+			prefetch.Load(complete[i])
+		}
+	}
+	addresses, recordBytes := make([]int, 0, MaxLocatedCount), 0
+	for i, rows := range complete[:len(changes)] {
+		if rows != nil {
+			addresses = append(addresses, rows.GetSlotAddress(hashes[i]))
+		}
+	}
+	prefetch.LoadLines(nil, addresses, slotStride)
+	addresses = addresses[:0]
+	for i, rows := range complete[:len(changes)] {
+		if rows != nil {
+			_, address := rows.LocateRecord(hashes[i])
+			addresses, recordBytes = append(addresses, address), max(recordBytes, rows.GetMeanRecordBytes())
+		}
+	}
+	prefetchRecords(addresses, recordBytes)
 }
 
 // locateRuns gives each item a run, unless there are no partitions. It takes each step for all runs, so that their

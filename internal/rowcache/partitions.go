@@ -86,10 +86,9 @@ func (d *Dataset) findRows(key []byte) *partition.Rows {
 	return nil
 }
 
-// updatePartition applies next to its partition, if that is complete, and keeps the replaced version for pinned reads.
-// A partition that outgrows the memory returns to keys.
-func (d *Dataset) updatePartition(next *windowChange) {
-	tracked := d.partitions.findPartition(next.key)
+// updatePartition applies next to its partition tracked, if that is complete, and keeps the replaced version for pinned
+// reads. A partition that outgrows the memory returns to keys.
+func (d *Dataset) updatePartition(tracked *trackedPartition, next *windowChange) {
 	if tracked == nil || tracked.rows.Load() == nil {
 		return
 	}

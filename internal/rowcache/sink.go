@@ -26,16 +26,29 @@ func (d *Dataset) ApplySegment(segment change.Segment) error {
 }
 
 func (d *Dataset) applyDecodedChanges() {
-	d.window.prefetchBuckets(d.decoded.hashes)
-	for hash, committed := range d.decoded.iteratePrefetched(d.store.Table) {
+	changes, hashes := d.decoded.changes, d.decoded.hashes
+	d.window.prefetchBuckets(hashes)
+	for start := 0; start < len(changes); start += entrytable.PrefetchCount {
+		end := min(len(changes), start+entrytable.PrefetchCount)
+		d.applyGroup(changes[start:end], hashes[start:end])
+	}
+}
+
+// applyGroup takes up to entrytable.PrefetchCount changes, and overlaps the cache misses of their entries and rows.
+func (d *Dataset) applyGroup(changes []change.Change, hashes []uint64) {
+	var partitions [entrytable.PrefetchCount]*trackedPartition
+	d.partitions.locateChanges(changes, hashes, partitions[:len(changes)])
+	d.store.Table.Prefetch(hashes)
+	for i := range changes {
+		committed := &changes[i]
 		if table, isStatus := keyspace.CutTableStatusKey(committed.Key); isStatus {
 			d.applyTableStatus(table, committed)
 			continue
 		}
 		version := keyVersion{index: committed.Index, value: committed.Value, isFound: committed.Kind == change.KindSet}
-		next := windowChange{hash: hash, key: committed.Key, keyVersion: version}
+		next := windowChange{hash: hashes[i], key: committed.Key, keyVersion: version}
 		d.updateEntry(&next)
-		d.updatePartition(&next)
+		d.updatePartition(partitions[i], &next)
 		d.window.addChange(&next)
 	}
 }
