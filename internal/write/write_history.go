@@ -25,20 +25,31 @@ type writeHistory struct {
 	maxKeyCount int
 	// sessions has the writers of any key.
 	sessions recentValues
+	// pending has the newest writes of current, which its table lacks until applyPendingWrites.
+	pending []pendingWrite
 	// request is scratch memory.
 	request commit.Request
 }
 
+// maxPendingWriteCount is the number of writes whose cache misses overlap.
+const maxPendingWriteCount = 32
+
+type pendingWrite struct {
+	// valueHash is zero for a delete.
+	keyHash, valueHash, session uint64
+	writtenAt                   clock.Time
+}
+
 // generation has the writes of one period, by a key's hash.
 type generation struct {
-	writes map[uint64]keyWrites
+	writes writeTable
 	// bulkTimes has only the time of the Go client's bulk transactions, which are most of the rows and never a stock client's.
 	bulkTimes map[uint64]clock.Time
 }
 
 // newGeneration has space for the keys of last.
 func newGeneration(last generation) generation {
-	return generation{make(map[uint64]keyWrites, len(last.writes)), make(map[uint64]clock.Time, len(last.bulkTimes))}
+	return generation{newWriteTable(last.writes.keyCount), make(map[uint64]clock.Time, len(last.bulkTimes))}
 }
 
 // keyWrites has the sessions that have written a key, their caches, and the hashes of their values.
@@ -77,12 +88,16 @@ func (h *writeHistory) reset(term uint64, startedAt, now clock.Time) {
 }
 
 func (h *writeHistory) findWrites(keyHash uint64) keyWrites {
-	if writes, isKnown := h.current.writes[keyHash]; isKnown {
-		return writes
-	} else if writes, isKnown = h.previous.writes[keyHash]; isKnown {
-		return writes
+	if writes := h.current.writes.findWrites(keyHash); writes != nil {
+		return *writes
+	} else if writes = h.previous.writes.findWrites(keyHash); writes != nil {
+		return *writes
 	}
 	return keyWrites{noValues, noValues, noValues, math.MinInt64}
+}
+
+func (h *writeHistory) hashKey(write *commit.Write) uint64 {
+	return maphash.Bytes(h.seed, write.Key) | 1
 }
 
 func (h *writeHistory) hashValue(write *commit.Write) uint64 {
@@ -106,7 +121,7 @@ func (h *writeHistory) recordAttempt(started *attempt) {
 		case started.getLane() == laneBulk && isFenced(encodedRequest):
 			h.rotateGenerations(started.arrivedAt)
 			for i := range h.request.Writes {
-				keyHash := maphash.Bytes(h.seed, h.request.Writes[i].Key)
+				keyHash := h.hashKey(&h.request.Writes[i])
 				if writtenAt, isKnown := h.current.bulkTimes[keyHash]; !isKnown || writtenAt < started.arrivedAt {
 					h.current.bulkTimes[keyHash] = started.arrivedAt
 				}
@@ -118,7 +133,9 @@ func (h *writeHistory) recordAttempt(started *attempt) {
 }
 
 func (h *writeHistory) rotateGenerations(writtenAt clock.Time) {
-	if writtenAt.Sub(h.rotatedAt) >= historyDuration || h.maxKeyCount > 0 && len(h.current.writes) >= h.maxKeyCount {
+	isFull := h.maxKeyCount > 0 && h.current.writes.keyCount+len(h.pending) >= h.maxKeyCount
+	if isFull || writtenAt.Sub(h.rotatedAt) >= historyDuration {
+		h.applyPendingWrites()
 		h.current, h.previous = newGeneration(h.current), h.current
 		h.startedAt, h.rotatedAt = h.rotatedAt, writtenAt
 	}
@@ -128,16 +145,31 @@ func (h *writeHistory) recordWrites(writes []commit.Write, session uint64, writt
 	h.rotateGenerations(writtenAt)
 	h.sessions.addValue(session, writtenAt)
 	for i := range writes {
-		keyHash := maphash.Bytes(h.seed, writes[i].Key)
-		recent := h.findWrites(keyHash)
-		recent.sessions.addValue(session, writtenAt)
-		recent.caches.addValue(session&^laneBulk, writtenAt)
-		recent.values.addValue(h.hashValue(&writes[i]), writtenAt)
-		if writes[i].IsDelete {
-			recent.deletedAt = max(recent.deletedAt, writtenAt)
+		h.pending = append(h.pending, pendingWrite{h.hashKey(&writes[i]), h.hashValue(&writes[i]), session, writtenAt})
+		if len(h.pending) == maxPendingWriteCount {
+			h.applyPendingWrites()
 		}
-		h.current.writes[keyHash] = recent
 	}
+}
+
+func (h *writeHistory) applyPendingWrites() {
+	for i := range h.pending {
+		h.current.writes.prefetchKey(h.pending[i].keyHash)
+		h.previous.writes.prefetchKey(h.pending[i].keyHash)
+	}
+	for _, next := range h.pending {
+		recent := h.current.writes.findWrites(next.keyHash)
+		if recent == nil {
+			recent = h.current.writes.addKey(next.keyHash, h.findWrites(next.keyHash))
+		}
+		recent.sessions.addValue(next.session, next.writtenAt)
+		recent.caches.addValue(next.session&^laneBulk, next.writtenAt)
+		recent.values.addValue(next.valueHash, next.writtenAt)
+		if next.valueHash == 0 {
+			recent.deletedAt = max(recent.deletedAt, next.writtenAt)
+		}
+	}
+	h.pending = h.pending[:0]
 }
 
 func (g *generation) hasBulkWrite(keyHash uint64, since clock.Time) bool {
@@ -148,9 +180,10 @@ func (g *generation) hasBulkWrite(keyHash uint64, since clock.Time) bool {
 // findChanges reports whether another session, and one of another cache, can have given a key of request another value from since on.
 // A change that fails a condition of request does not count. Only a delete can restore a version.
 func (h *writeHistory) findChanges(request *commit.Request, session uint64, since clock.Time) (isByOtherSession, isByOtherCache bool) {
+	h.applyPendingWrites()
 	writes := request.Writes
 	for i := 0; i < len(writes) && !isByOtherCache; i++ {
-		keyHash := maphash.Bytes(h.seed, writes[i].Key)
+		keyHash := h.hashKey(&writes[i])
 		if h.current.hasBulkWrite(keyHash, since) || h.previous.hasBulkWrite(keyHash, since) {
 			return true, true
 		}
