@@ -114,9 +114,10 @@ func (e *Environment) GetSettings() *Settings {
 }
 
 // HasExpiredSettings reports whether a change that the node lacks can count as having fenced it. It then has no
-// watermark from which it could answer, and must not take a write under its credentials either.
-func (e *Environment) HasExpiredSettings() bool {
-	e.Freezes.WaitForHeartbeats()
+// watermark from which it could answer, and must not take a write under its credentials either. arrivedAt is that
+// write's commit.Request.ArrivedAt.
+func (e *Environment) HasExpiredSettings(arrivedAt int64) bool {
+	e.Freezes.WaitForEarlierHeartbeats(arrivedAt)
 	settings, now := e.GetSettings(), e.Clock.Now()
 	age := e.computeMomentAge(settings.Moment, now) - freshness.SettingsGrace
 	if age <= 0 {

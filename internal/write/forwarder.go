@@ -126,7 +126,7 @@ func (s *sequence) Submit(request *commit.Request, onResult func(commit.Result))
 		f.reportResult(entry, false, refusals[verdictExpired])
 		return
 	}
-	if f.env.AwaitsSettings.Load() || f.env.HasExpiredSettings() {
+	if f.env.AwaitsSettings.Load() || f.env.HasExpiredSettings(request.ArrivedAt) {
 		// Old settings can list a revoked credential, or a table that has been removed or has become a view.
 		f.reportResult(entry, false, commit.Result{Code: commit.CodeNoLeader, Reason: reasonAwaitsSettings})
 		return

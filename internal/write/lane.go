@@ -80,6 +80,8 @@ type lane struct {
 	// batches have consecutive Numbers, and the first is unresolved. sentCount of them have been sent.
 	batches                         []*pendingBatch
 	sentCount, queuedCost, sentCost int
+	// meanBytes and meanCount are moving averages of the batches, with which a new one need not grow.
+	meanBytes, meanCount int
 }
 
 func (l *lane) hasQueued() bool { return len(l.batches) > l.sentCount }
@@ -93,6 +95,7 @@ func (l *lane) addRequest(encodedRequest []byte, keyCount int, entry submission,
 	if batch == nil || batch.isResolved || entry.startsBatch || batch.cost+cost > targetBatchCost || max(deadline, batch.latestDeadline).Sub(min(deadline, batch.deadline)) > maxDeadlineSpread {
 		l.lastNumber++
 		batch = &pendingBatch{attempt: attempt{Batch: Batch{Session: l.session, Number: l.lastNumber}, deadline: deadline, sentAfter: entry.sentAfter}, createdAt: now, latestDeadline: deadline}
+		batch.Requests, batch.submissions = make([]byte, 0, l.meanBytes*3/2), make([]submission, 0, l.meanCount*3/2)
 		l.batches = append(l.batches, batch)
 	}
 	batch.Requests, batch.submissions = codec.AppendBytes(batch.Requests, encodedRequest), append(batch.submissions, entry)
@@ -123,6 +126,8 @@ func (l *lane) resolveBatch(batch *pendingBatch, failure commit.Result) {
 	} else {
 		l.queuedCost -= batch.cost
 	}
+	l.meanBytes = (l.meanBytes + min(len(batch.Requests), targetBatchCost)) / 2
+	l.meanCount = (l.meanCount + len(batch.submissions)) / 2
 	batch.isResolved, batch.failure = true, failure
 	batch.cancel()
 	for len(l.batches) > 0 && l.batches[0].isResolved {

@@ -14,6 +14,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
+	"github.com/betterfield/freshpath/internal/transport/freeze"
 	"github.com/betterfield/freshpath/internal/transport/readserver"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -36,7 +37,7 @@ func NewServer(requests *service.Service) *wire.Server {
 }
 
 func (h *handler) serveConnection(ctx context.Context, conn *wire.Conn) {
-	var request commit.Request
+	var commits commitState
 	principal := h.env.Guard.GetPrincipal(ctx)
 	conn.LimitInput(&h.env.InputMemory, principal.CheckAnyPath)
 	reads := readserver.Server{Clock: h.env.Clock, Admission: &h.env.Admission, FindShedRank: h.env.FindShedRank}
@@ -46,7 +47,8 @@ func (h *handler) serveConnection(ctx context.Context, conn *wire.Conn) {
 	reads.ServeReads(ctx, conn, h.service.Reader, func(call wire.Call) {
 		switch call.Method {
 		case wire.MethodCommit:
-			h.serveCommit(call, principal, &request)
+			commits.request.ArrivedAt = conn.GetInputTimestamp()
+			h.serveCommit(call, principal, &commits)
 		case discovery.MethodDescribe:
 			h.serveDescribe(call)
 		default:
@@ -55,8 +57,16 @@ func (h *handler) serveConnection(ctx context.Context, conn *wire.Conn) {
 	})
 }
 
+// commitState is what the commits of one connection share.
+type commitState struct {
+	request       commit.Request
+	closeChecks   freeze.SharedCheck
+	hasPeerClosed bool
+}
+
 // serveCommit gives each commit its own Sequence, because a connection carries unrelated sessions.
-func (h *handler) serveCommit(call wire.Call, principal *security.Principal, request *commit.Request) {
+func (h *handler) serveCommit(call wire.Call, principal *security.Principal, state *commitState) {
+	request := &state.request
 	request.HasExpiry = true
 	request.Expiry, call.Payload = commit.CutCallHeader(call.Payload)
 	if err := request.Decode(call.Payload); err != nil {
@@ -64,7 +74,8 @@ func (h *handler) serveCommit(call wire.Call, principal *security.Principal, req
 		return
 	}
 	// A killed client has not waited for request.Expiry. A live one never half-closes its connection.
-	if call.HasPeerClosed() {
+	state.closeChecks.RunCheck(request.ArrivedAt, func() { state.hasPeerClosed = call.HasPeerClosed() })
+	if state.hasPeerClosed {
 		call.Fail(errConnectionClosed)
 		return
 	}

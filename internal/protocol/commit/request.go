@@ -35,6 +35,9 @@ type Request struct {
 	// order, or never does. A front end derives it from the earliest time at which the request can have
 	// reached the host. Zero stands for MaxOrderingDelay after the submission. It is not encoded.
 	Deadline clock.Time
+	// ArrivedAt is the kernel's timestamp, in Unix nanoseconds, of input that is no older than the request, or zero.
+	// It is not encoded.
+	ArrivedAt int64
 	// ID makes retries idempotent for IDLifetime, and a different transaction with it is invalid. It may be empty.
 	ID []byte
 	// IsFirstAttempt says that the sender accounts for any other request with this ID itself. Without it,

@@ -229,7 +229,7 @@ func (r *Rows) ApplyChange(hash uint64, key []byte, entry *entrytable.Entry) (*R
 	if r.putRow(hash, &row) {
 		return r, nil
 	}
-	compacted, err := r.compactRecords(&row)
+	compacted, err := r.compactRecords(new(row)) // The copy keeps row on the stack.
 	if err != nil {
 		return r, err
 	}

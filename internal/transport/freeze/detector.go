@@ -20,7 +20,7 @@ type Detector struct {
 	Heartbeats atomic.Pointer[Socket]
 
 	detection freshness.Cutoff
-	checks    atomic.Pointer[checkLog]
+	checks    SharedCheck
 }
 
 // WaitForHeartbeats returns once every heartbeat that has reached this host has passed CheckEcho. It belongs

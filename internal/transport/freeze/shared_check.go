@@ -14,7 +14,7 @@ const (
 
 var origin = time.Now()
 
-// checkLog holds the latest check of the heartbeats. The kernel dates requests by the wall clock, so a log lasts only
+// checkLog holds the latest check. The kernel dates requests by the wall clock, so a log lasts only
 // until that is stepped.
 type checkLog struct {
 	// wallOffset is the wall clock less the monotonic one.
@@ -23,22 +23,30 @@ type checkLog struct {
 	startedAt atomic.Int64
 }
 
-// WaitForEarlierHeartbeats is WaitForHeartbeats for requests that had reached the host at arrivedAt, in Unix
-// nanoseconds, or zero if that is unknown. It omits the system call if another request has made it since.
+// SharedCheck lets requests that arrived together share one check of a socket. Its zero value is ready for use.
+type SharedCheck struct{ log atomic.Pointer[checkLog] }
+
+// WaitForEarlierHeartbeats is WaitForHeartbeats as a SharedCheck.
 func (d *Detector) WaitForEarlierHeartbeats(arrivedAt int64) {
+	d.checks.RunCheck(arrivedAt, d.WaitForHeartbeats)
+}
+
+// RunCheck calls check for requests that had reached the host at arrivedAt, in Unix nanoseconds, or zero if that is
+// unknown. It omits the call if another request has made it since, and within maxCheckAge.
+func (s *SharedCheck) RunCheck(arrivedAt int64, check func()) {
 	if arrivedAt == 0 {
-		d.WaitForHeartbeats()
+		check()
 		return
 	}
 	now := time.Now()
-	d.shareCheck(arrivedAt, now.UnixNano(), now.Sub(origin), d.WaitForHeartbeats)
+	s.shareCheck(arrivedAt, now.UnixNano(), now.Sub(origin), check)
 }
 
-func (d *Detector) shareCheck(arrivedAt, wallTime int64, monotonicTime time.Duration, check func()) {
-	log, wallOffset := d.checks.Load(), time.Duration(wallTime)-monotonicTime
+func (s *SharedCheck) shareCheck(arrivedAt, wallTime int64, monotonicTime time.Duration, check func()) {
+	log, wallOffset := s.log.Load(), time.Duration(wallTime)-monotonicTime
 	if log == nil || (wallOffset-log.wallOffset).Abs() > maxOffsetError {
 		log = &checkLog{wallOffset: wallOffset}
-		d.checks.Store(log)
+		s.log.Store(log)
 	}
 	startedAt := log.startedAt.Load()
 	if time.Duration(startedAt-arrivedAt) <= 2*maxOffsetError || time.Duration(wallTime-startedAt) > maxCheckAge {

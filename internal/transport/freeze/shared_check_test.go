@@ -22,9 +22,9 @@ func TestCheckIsSharedOnlyWithEarlierRequests(t *testing.T) {
 	} {
 		var d Detector
 		isChecked := false
-		d.shareCheck(1, int64(checkedAt), 0, func() {})
+		d.checks.shareCheck(1, int64(checkedAt), 0, func() {})
 		wallOrigin := checkedAt + test.step
-		d.shareCheck(int64(wallOrigin+test.arrivedAt), int64(wallOrigin+test.now), test.now, func() { isChecked = true })
+		d.checks.shareCheck(int64(wallOrigin+test.arrivedAt), int64(wallOrigin+test.now), test.now, func() { isChecked = true })
 		require.Equal(t, test.isChecked, isChecked, name)
 	}
 }
