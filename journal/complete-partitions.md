@@ -35,6 +35,10 @@ floor of each session that reads any absent key. Two cases can give false absenc
 - The join skipped a change whose value the window had released, since a later change follows. If that one was a delete,
   it found no row and left no tombstone. The model test found this.
 
+A compaction moves the start of every absence to its newest dropped tombstone. A model-labelled test found that this
+refused snapshots across caches while one lagged. A pinned read now takes the absence back as far as the window shows no
+change of the key. A longer lag still refuses it, as it does for a key that has changed.
+
 ## The choice
 Reads for each byte, the first idea, is wrong under skew: most reads go to a few keys, which single entries serve as
 well. Misses for each byte is wrong too, because a partition whose keys are nearly all resident has few misses and costs

@@ -60,5 +60,21 @@ func (d *Dataset) FindVersion(hash uint64, key []byte, index freshness.CommitInd
 	if version := d.window.findVersion(hash, key, index); version != nil && index <= d.window.through {
 		return version.convertToEntry(), true
 	}
-	return entrytable.Entry{}, false
+	return entrytable.Entry{ValidFrom: index}, d.wasAbsent(hash, key, index)
+}
+
+// wasAbsent reports whether the window shows that key was absent at index. A partition dates the absence of a key by
+// the deletes of others, so that can be valid from earlier than its entry says.
+func (d *Dataset) wasAbsent(hash uint64, key []byte, index freshness.CommitIndex) bool {
+	w, rows := &d.window, d.findRows(key)
+	if rows == nil || index < max(w.from, w.minKnownIndex) || index > w.through {
+		return false
+	}
+	var current entrytable.Entry
+	rows.Peek(hash, key, &current)
+	isAbsent := !current.Found
+	for later := range w.iterateChanges(hash, key, index) {
+		isAbsent = later.replaced.index != 0 && !later.replaced.isFound
+	}
+	return isAbsent
 }

@@ -295,3 +295,20 @@ func TestKeysFindOnlyTheirOwnPartition(t *testing.T) {
 		}
 	}
 }
+
+func TestAbsenceIsKnownBeforeTheDeletesOfOtherKeys(t *testing.T) {
+	d, key := newTestDataset(t, 1<<20), []byte(testPartition.Prefix+":new")
+	applyChanges(t, d, nil)
+	applyChanges(t, d, nil)
+	require.NoError(t, installTransfer(d, &partition.Transfer{Index: 3, AbsentFrom: 3}))
+	isKnownAbsent := func(index freshness.CommitIndex) bool {
+		version, isKnown := d.FindVersion(entrytable.ComputeHash(key), key, index)
+		return isKnown && !version.Found && version.ValidFrom <= index
+	}
+	require.True(t, isKnownAbsent(2))
+	applyChanges(t, d, change.Batch(nil).AppendSet(4, key, []byte("1")))
+	require.True(t, isKnownAbsent(2))
+	require.False(t, isKnownAbsent(4))
+	d.TrimWindow(4)
+	require.False(t, isKnownAbsent(2), "the window no longer reaches that index")
+}
