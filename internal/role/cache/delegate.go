@@ -25,6 +25,8 @@ func (s *tableState) needsDelegation(observed readConditions, next action) bool 
 	result := d.survey.result.Load()
 	// A stream without an age is about to get one, so its reads do not go to the source meanwhile.
 	mayWait := isTooOld && (next == actionFinish || !s.progress.Newest.Moment.IsVerified())
+	// A cache that resumes from a pause can be within the budget, and yet far below a floor.
+	mayWait = mayWait || next == actionFinish && observed.isAhead && !observed.hasWaited && !observed.isCutOff
 	return len(result.peers) > 0 || mayWait && !result.isConclusive(s.now)
 }
 

@@ -77,7 +77,7 @@ func TestReadContinuesLocallyWhenPeerFails(t *testing.T) {
 }
 
 func TestLaggingCachePassesFailedFillToPeer(t *testing.T) {
-	runWithCluster(t, "", 2, func(t *testing.T, c *testCluster) {
+	runWithCluster(t, "", 2, func(_ *testing.T, c *testCluster) {
 		c.requireFresh(1, "strict:a", 0)
 		c.caches[0].env.InjectedLag.Store(time.Minute)
 		for _, replica := range c.replicas {
