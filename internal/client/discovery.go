@@ -130,14 +130,18 @@ func (r *Router) listCandidates(routes *RouteTable) (peers []*routing.Peer) {
 	return peers
 }
 
+// getSearchParameters gives the first description, for which routes is nil, more time.
+func getSearchParameters(routes *RouteTable) (knownTag string, timeout, maxStagger time.Duration) {
+	if routes == nil {
+		return "", routing.StartDialTimeout - maxInitialStagger, maxInitialStagger
+	}
+	return routes.tag, describeTimeout, describeStagger
+}
+
 // fetchDescription asks the known caches in order, and adopts their replies until one has recent settings.
 func (r *Router) fetchDescription(ctx context.Context) error {
-	var knownTag string
-	timeout, stagger, maxStagger := routing.StartDialTimeout-maxInitialStagger, describeStagger, maxInitialStagger
-	routes := r.routes.Load()
-	if routes != nil {
-		knownTag, timeout, maxStagger = routes.tag, describeTimeout, describeStagger
-	}
+	routes, stagger := r.routes.Load(), describeStagger
+	knownTag, timeout, maxStagger := getSearchParameters(routes)
 	peers := r.listCandidates(routes)
 	ctx, cancel := context.WithTimeout(ctx, timeout+time.Duration(len(peers))*maxStagger)
 	defer cancel()
