@@ -52,7 +52,8 @@ views:
 // onlineRowsSQL selects every key of onlineConfig that ever exists, with its value or NULL.
 const onlineRowsSQL = `SELECT json_object_agg(key, value) FROM (
 	SELECT keys.* FROM generate_series(1, 4) AS a, generate_series(900, 1419) AS b,
-		LATERAL (SELECT (SELECT to_jsonb(stock) FROM stock WHERE (store, sku) = (a, b)) AS fields) AS selected,
+		LATERAL (SELECT (SELECT to_jsonb(stock) - '{OMITTED}'::text[] FROM stock
+			WHERE (store, sku) = (a, b)) AS fields) AS selected,
 		LATERAL (VALUES (format('stock:{%s}:%s', a, b), fields),
 			(format('copy:%s:%s', b, a), nullif(jsonb_build_array(fields), '[null]')),
 			(format('card:{%s}:%s', a, b),
@@ -65,6 +66,8 @@ type onlineRun struct {
 	server  *pgtest.Server
 	cluster *localcluster.Cluster
 	client  *freshpath.Client
+	// omittedColumns are those of stock that the mapping lacks, as the elements of a SQL array.
+	omittedColumns string
 	// writeMutex pauses writeTransfers. acknowledgedAt holds the time of each of its balances.
 	writeMutex     sync.Mutex
 	acknowledgedAt sync.Map
@@ -96,7 +99,8 @@ func (r *onlineRun) requireRowsOfSQL() {
 	})
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	session, expected := r.newFlooredSession(), pgtest.Query[map[string]json.RawMessage](r.server, onlineRowsSQL)
+	session, sql := r.newFlooredSession(), strings.Replace(onlineRowsSQL, "OMITTED", r.omittedColumns, 1)
+	expected := pgtest.Query[map[string]json.RawMessage](r.server, sql)
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(expected)), 1000) {
 		poller.WaitUntil(r.t, "the keys from "+keys[0]+" were answered", func() bool {
 			results, err := session.GetMany(r.t.Context(), keys)

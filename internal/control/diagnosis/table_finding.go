@@ -38,6 +38,9 @@ func (f *Fleet) diagnoseTableProblem(table string, members []*Node) []Finding {
 		switch problem.State {
 		case "loading":
 			cause = CauseTableLoading
+		case "replacing":
+			detail += ", and the earlier one is served meanwhile"
+			return []Finding{{Cause: CauseTableLoading, Detail: detail, Table: table}}
 		case "ready":
 			cause, detail = CauseFailedRows, fmt.Sprintf("%s has %d on %s: %s", table, problem.FailedRowCount, member.Name, problem.Cause)
 		}

@@ -36,8 +36,11 @@ type StagedRow struct {
 	Previous Row
 	// Next is nil for an absence.
 	Next []byte
-	// IsRestored says that Previous replaces a row which should not have been seen.
-	IsRestored bool
+	// ReplacesPrevious says that this change has also set Previous.
+	ReplacesPrevious bool
+	// IsCurrent is set only in an answer. It says that Previous is the resolved row at the answer's as-of, and stays so
+	// until the key or the status changes.
+	IsCurrent bool
 }
 
 // AppendTo appends the stored value of r.
@@ -46,7 +49,7 @@ func (r *StagedRow) AppendTo(buffer []byte) []byte {
 	if len(previous.Value)+len(r.Next)+maxStagedOverheadBytes > keyspace.MaxValueBytes {
 		previous.Value = unknownPrevious
 	}
-	buffer = codec.AppendBool(append(buffer, stagedPrefix...), r.IsRestored)
+	buffer = codec.AppendBool(codec.AppendBool(append(buffer, stagedPrefix...), r.ReplacesPrevious), r.IsCurrent)
 	buffer = codec.AppendBool(codec.AppendUint(buffer, previous.Version), previous.IsFound)
 	if buffer = codec.AppendBytes(buffer, previous.Value); r.Next == nil {
 		return buffer
@@ -74,14 +77,30 @@ func decodePrevious(value []byte) (row StagedRow, delta []byte, isStaged bool) {
 		return row, nil, false
 	}
 	decoder := codec.NewDecoder(value[len(stagedPrefix):])
-	row.IsRestored = decoder.ReadBool()
+	row.ReplacesPrevious, row.IsCurrent = decoder.ReadBool(), decoder.ReadBool()
 	row.Previous.Version, row.Previous.IsFound = freshness.ReadIndex(&decoder), decoder.ReadBool()
 	row.Previous.Value = decoder.ReadBytes()
 	return row, decoder.ReadRemaining(), !decoder.IsMalformed()
 }
 
 // AltersRows reports whether ResolveRow can change a row of a table that has no Cause.
-func (s *Status) AltersRows() bool { return s.SwitchIndex != 0 || len(s.AddedFields) > 0 }
+func (s *Status) AltersRows() bool {
+	return s.IsStaging || s.SwitchIndex != 0 || len(s.AddedFields) > 0
+}
+
+// ResolveForCache is ResolveRow, except for a row that waits for its switch and was staged by the last valid index. No
+// change would replace its previous value at the switch, so it stays staged.
+func (s *Status) ResolveForCache(stored Row) Row {
+	resolved := s.ResolveRow(stored)
+	if !IsStaged(stored.Value) || stored.Version <= s.SwitchIndex ||
+		s.Cause != "" && stored.Version > s.LastValid.Through {
+		return resolved
+	}
+	staged, _ := DecodeStagedRow(stored.Value)
+	staged.Previous, staged.IsCurrent = resolved, s.Cause == ""
+	stored.Value = staged.AppendTo(nil)
+	return stored
+}
 
 // selectStagedValue is ResolveRow without the added fields.
 func (s *Status) selectStagedValue(stored Row) Row {

@@ -26,6 +26,8 @@ type Status struct {
 	LastValid Interval
 	// The rows that were staged before SwitchIndex have their next value from there on. It is zero if none remains.
 	SwitchIndex freshness.CommitIndex
+	// IsStaging says that rows wait for a switch although the table may have no Cause.
+	IsStaging bool
 	// AddedFields are in the order of their columns.
 	AddedFields []AddedField
 }
@@ -68,7 +70,7 @@ func (s *Status) Encode() []byte {
 	}
 	encoded := codec.AppendUint(codec.AppendUint([]byte(extendedPrefix), s.LastValid.From), s.LastValid.Through)
 	encoded = codec.AppendUint(codec.AppendBool(encoded, s.LastValid.IsIntact), s.SwitchIndex)
-	encoded = codec.AppendUint(encoded, len(s.AddedFields))
+	encoded = codec.AppendUint(codec.AppendBool(encoded, s.IsStaging), len(s.AddedFields))
 	for _, field := range s.AddedFields {
 		encoded = codec.AppendBytes(codec.AppendBytes(codec.AppendUint(encoded, field.Index), field.Name), field.Member)
 	}
@@ -81,6 +83,7 @@ func Decode(encoded []byte) (s Status) {
 		decoder := codec.NewDecoder(extension)
 		s.LastValid.From, s.LastValid.Through = freshness.ReadIndex(&decoder), freshness.ReadIndex(&decoder)
 		s.LastValid.IsIntact, s.SwitchIndex = decoder.ReadBool(), freshness.ReadIndex(&decoder)
+		s.IsStaging = decoder.ReadBool()
 		for range decoder.ReadCount() {
 			field := AddedField{Index: freshness.ReadIndex(&decoder), Name: decoder.ReadString(),
 				Member: decoder.ReadString()}

@@ -16,6 +16,7 @@ func TestStatusKeepsTheInitialFormatUnlessItNeedsTheLaterOne(t *testing.T) {
 	require.Equal(t, plain, Decode(plain.Encode()))
 	for _, extended := range []Status{
 		{Cause: "loading", LastValid: Interval{From: 1, Through: 2, IsIntact: true}},
+		{IsStaging: true},
 		{SwitchIndex: 3, BlockedViews: plain.BlockedViews},
 		{AddedFields: []AddedField{{Index: 4, Name: "a", Member: `"a":1`}}},
 	} {

@@ -104,9 +104,9 @@ func (g *keyGroup) applyStatuses(item *lookup.Item) {
 }
 
 func (s *tableStatus) resolveItem(item *lookup.Item) {
-	row := s.ResolveRow(tablestatus.Row{Value: item.Value, IsFound: true, Version: item.Version})
-	if row.Version != item.Version {
-		item.Found, item.Value, item.Version, item.ValidFrom = row.IsFound, row.Value, row.Version, row.Version
+	row := s.ResolveForCache(tablestatus.Row{Value: item.Value, IsFound: true, Version: item.Version})
+	if item.Found, item.Value = row.IsFound, row.Value; row.Version != item.Version {
+		item.Version, item.ValidFrom = row.Version, row.Version
 	}
 	if !row.IsFound {
 		item.Value, item.Version = nil, 0

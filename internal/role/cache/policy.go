@@ -7,6 +7,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 )
 
 // failure is why a fill or an escalation gave no answer. Its reason is empty if there is none.
@@ -142,6 +143,9 @@ func (r *tableRoute) refuseItem(item *lookup.Item, code lookup.Code, reason stri
 func (r *tableRoute) refuseFailedRow(item *lookup.Item) {
 	if !r.holdsJSON {
 		return
+	}
+	if tablestatus.IsStaged(item.Value) {
+		selectCurrentValue(item)
 	}
 	if r.View != nil && item.ValidThrough < r.View.MinIndex && item.State == lookup.StateAnswered {
 		// The settings have overtaken the stream, so the view has read rows of other types than its own.

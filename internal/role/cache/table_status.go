@@ -13,7 +13,8 @@ func (r *tableRoute) isViewBlocked(views *keyspace.ViewSet) bool {
 
 func (r *tableRoute) describeBlockedView() string {
 	return lookup.DescribeTableRefusal(r.Name,
-		"this view, or one below it, does not fit the types or the enum labels of its columns; `freshpath status` names them")
+		"this view, or one below it, does not fit the types or the enum labels of its columns, or waits for the load "+
+			"of a new mapping; `freshpath status` names them")
 }
 
 // refuseIfUnavailable reports whether it has refused item, and updates s.status. It must follow the lookup of

@@ -44,7 +44,7 @@ func (s *stagingSink) BeginReset(index freshness.CommitIndex) (change.Restore, e
 	return s.dataset.BeginReset(index)
 }
 
-// findCurrentTables sets s.staged. No row of a table without a cause waits for a switch.
+// findCurrentTables sets s.staged. No row of a table without a cause waits for a switch, unless it is staging.
 func (s *stagingSink) findCurrentTables() error {
 	s.staged = map[string]change.Batch{}
 	var keys [][]byte
@@ -52,7 +52,7 @@ func (s *stagingSink) findCurrentTables() error {
 		keys = append(keys, keyspace.AppendTableStatusKey(nil, table))
 	}
 	_, err := s.ReadRows(keys, func(keyIndex int, value []byte, _ freshness.CommitIndex) {
-		if tablestatus.Decode(value).Cause == "" {
+		if status := tablestatus.Decode(value); status.Cause == "" && !status.IsStaging {
 			s.staged[s.view.BaseTables[keyIndex]] = nil
 		}
 	})
@@ -90,7 +90,7 @@ func (s *stagingSink) ApplySegment(segment change.Segment) (err error) {
 	return s.dataset.ApplySegment(segment)
 }
 
-// stageRow appends the previous value of a restored row.
+// stageRow appends the previous value if next has set it.
 func (s *stagingSink) stageRow(output change.Batch, next change.Change, maxBytes int) change.Batch {
 	appendValue := func(changes change.Batch, value []byte, isFound bool) change.Batch {
 		if next.Value, next.Kind = value, change.KindSet; !isFound {
@@ -105,7 +105,7 @@ func (s *stagingSink) stageRow(output change.Batch, next change.Change, maxBytes
 	} else {
 		delete(s.staged, table)
 	}
-	if row.IsRestored {
+	if row.ReplacesPrevious {
 		return appendValue(output, row.Previous.Value, row.Previous.IsFound)
 	}
 	return output
@@ -129,7 +129,7 @@ func (s *stagingSink) followStatus(output change.Batch, table string, row *chang
 			}
 		}
 	}
-	if isSwitch || status.Cause == "" {
+	if isSwitch || status.Cause == "" && !status.IsStaging {
 		s.staged[table] = nil
 	}
 	return output, nil

@@ -8,7 +8,7 @@ func (r *Row) Resolve(status *tablestatus.Status) (isFound bool) {
 	if status == nil {
 		return true
 	}
-	resolved := status.ResolveRow(tablestatus.Row{Value: r.Value, IsFound: true, Version: r.Version})
+	resolved := status.ResolveForCache(tablestatus.Row{Value: r.Value, IsFound: true, Version: r.Version})
 	r.Value, r.Version = resolved.Value, resolved.Version
 	return resolved.IsFound
 }

@@ -31,6 +31,7 @@ func (d *decoder) commitTransaction(ctx context.Context, t *transaction, id comm
 	if id == d.resumedAt || t.messageCount == 0 && !t.hasOwnMessage {
 		return nil
 	}
+	d.pairEarlierLogs(t)
 	// A commit that can change a tableState is published alone, so that one set of them describes all pending ones.
 	hasSystemRows := slices.ContainsFunc(t.logs, func(log *changeLog) bool { return log.table == d.systemTable })
 	if hasSystemRows || t.patch != nil || slices.ContainsFunc(t.logs, d.needsOwnSegment) {
@@ -59,6 +60,10 @@ func (d *decoder) commitTransaction(ctx context.Context, t *transaction, id comm
 // needsOwnSegment reports whether log can read the Store, or begin a backlog.
 func (d *decoder) needsOwnSegment(log *changeLog) bool {
 	current := d.tableStates[log.table.name]
+	if log.earlier != nil && (log.hasOnlyEarlierKeys() || log.earlier.changesRemovedLeaf(log.earlier.table) ||
+		int64(log.byteCount+log.earlier.byteCount) > min(batchBytes, current.MaxTransactionSize)) {
+		return true
+	}
 	return log.needsStore() || current != nil &&
 		(int64(log.byteCount) > min(batchBytes, current.MaxTransactionSize) || log.changesRemovedLeaf(current))
 }
@@ -81,13 +86,21 @@ func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) erro
 			return err
 		} else if log.table == d.systemTable && log.problem != "" {
 			return &invalidation{offset: d.offset, reason: log.problem}
-		} else if log.table != d.systemTable && (log.problem != "" || log.newFacts != nil || log.hasWideIdentity) {
-			d.reloadHints = append(d.reloadHints, reloadHint{
-				table: log.table, problem: log.problem, newFacts: log.newFacts, hasWideIdentity: log.hasWideIdentity,
-			})
+		} else if log.table != d.systemTable {
+			d.addReloadHint(log)
+			d.addReloadHint(log.earlier)
 		}
 	}
 	return nil
+}
+
+// addReloadHint accepts a nil log.
+func (d *decoder) addReloadHint(log *changeLog) {
+	if log != nil && (log.problem != "" || log.newFacts != nil || log.hasWideIdentity) {
+		d.reloadHints = append(d.reloadHints, reloadHint{
+			table: log.table, problem: log.problem, newFacts: log.newFacts, hasWideIdentity: log.hasWideIdentity,
+		})
+	}
 }
 
 // applyLog adds the changes of log to the pending ones, and returns their size. If that would exceed maxBytes, it
@@ -106,7 +119,9 @@ func (d *decoder) applyLog(index freshness.CommitIndex, log *changeLog, maxBytes
 		log.problem = "table " + table.Shape.From + " was truncated during a load"
 	}
 	byteCount, err = log.resolveEntries(d.Store, index, maxBytes)
-	if err == nil && table.start.IsStaging {
+	if err == nil && table.start.Earlier != nil {
+		byteCount, err = d.resolveEarlierLog(index, log, byteCount, maxBytes)
+	} else if err == nil && table.start.IsStaging {
 		byteCount, err = log.addPreviousSizes(d.Store, byteCount, maxBytes)
 	}
 	if err == nil {
@@ -133,7 +148,9 @@ func (d *decoder) writeEntries(index freshness.CommitIndex, log *changeLog) erro
 			continue
 		}
 		key, value := log.getContent(entry.key), log.getContent(entry.value)
-		if err := d.writeRow(index, log.table, key, value); err != nil {
+		if previous, isChanged := log.findEarlierRow(index, key); isChanged {
+			d.writeBothValues(index, log.table, key, previous, value)
+		} else if err := d.writeRow(index, log.table, key, value); err != nil {
 			return err
 		}
 		if incomplete := log.getIncompleteRow(int32(i + 1)); incomplete != nil {
@@ -149,7 +166,7 @@ func (d *decoder) writeEntries(index freshness.CommitIndex, log *changeLog) erro
 		}
 	}
 	d.metrics.changeCount.Add(float64(changeCount))
-	return nil
+	return d.writeOnlyEarlierKeys(index, log)
 }
 
 // writeRow applies a change from the stream. It deletes key if value is nil. The pending commits need not be in the
@@ -189,6 +206,11 @@ func (d *decoder) replaceRow(
 	} else if !table.start.IsStaging {
 		d.getStatus(table.name).changedAt = index
 	}
+	d.indexFailure(index, key, value)
+}
+
+// indexFailure keeps d.failedRows and its private rows equal to value, the newest one of key.
+func (d *decoder) indexFailure(index freshness.CommitIndex, key, value []byte) {
 	if !d.failedRows.recordValue(key, value) {
 		return
 	}

@@ -60,6 +60,8 @@ type changeLog struct {
 	newFacts map[catalog.Fact]bool
 	// hasWideIdentity is that of any binding of the changes.
 	hasWideIdentity bool
+	// earlier holds the same changes under the mapping that table replaces. It is set at the commit.
+	earlier *changeLog
 }
 
 type leafChange struct {

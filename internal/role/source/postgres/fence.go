@@ -35,8 +35,8 @@ type timelineReport struct {
 	StartedAt, ProbedAt time.Time
 	// answeredAt is the time of the answer by this connector's monotonic clock, and a lower bound if it was forwarded.
 	answeredAt, receivedAt time.Time
-	// IsRestored says that the report comes from a data directory. answeredAt is then the time of that read.
-	IsRestored bool
+	// ReplacesPrevious says that the report comes from a data directory. answeredAt is then the time of that read.
+	ReplacesPrevious bool
 
 	// IsPublished says that a connector has published commits of the timeline, and HasQuorum that it had a quorum then.
 	IsPublished, HasQuorum bool
@@ -77,7 +77,7 @@ func (r timelineReport) isNewerThan(known timelineReport) bool {
 		}
 	}
 	isLater := r.answeredAt.After(known.answeredAt)
-	if isLater && r.IsRestored || !isLater && known.IsRestored {
+	if isLater && r.ReplacesPrevious || !isLater && known.ReplacesPrevious {
 		return r.ProbedAt.After(known.ProbedAt)
 	}
 	return isLater

@@ -36,7 +36,7 @@ func (c *Connector) loadFence() error {
 	}
 	maps.Copy(c.fence.connectors, stored.Connectors)
 	for address, report := range stored.Servers {
-		report.IsRestored, report.answeredAt = true, time.Now()
+		report.ReplacesPrevious, report.answeredAt = true, time.Now()
 		c.fence.servers[address] = report
 	}
 	return nil

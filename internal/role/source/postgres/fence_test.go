@@ -112,7 +112,7 @@ func TestLaterAnswerOfAnAddressKeepsThePromotion(t *testing.T) {
 func TestRestoredReportsAreOrderedByTheirAnswers(t *testing.T) {
 	now := time.Now()
 	newReport := func(probedAt, answeredAt time.Duration, isRestored bool) timelineReport {
-		return timelineReport{StartedAt: now.Add(probedAt), ProbedAt: now.Add(probedAt), answeredAt: now.Add(answeredAt), IsRestored: isRestored}
+		return timelineReport{StartedAt: now.Add(probedAt), ProbedAt: now.Add(probedAt), answeredAt: now.Add(answeredAt), ReplacesPrevious: isRestored}
 	}
 	for name, reports := range map[string][2]timelineReport{
 		"both restored":              {newReport(1, 9, true), newReport(2, 8, true)},

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -143,6 +144,9 @@ func (g *gate) findReloadCauses(records map[string]*record) map[string]string {
 	causes := map[string]string{}
 	for _, hint := range g.reloadHints {
 		current := records[hint.table.name]
+		if current != nil && current.EarlierToken == hint.table.Token && (hint.problem != "" || hint.newFacts != nil) {
+			causes[current.Token] = cmp.Or(hint.problem, "its table changed during the load of a new mapping")
+		}
 		if current.getToken() != hint.table.Token {
 			continue
 		}

@@ -67,6 +67,10 @@ func (l *changeLog) readSource(store *storage.Store, row *partialRow) (value []b
 	if row.sourceNumber != 0 {
 		return l.getContent(l.entries[row.sourceNumber-1].value), l.getIncompleteRow(row.sourceNumber), nil
 	}
+	if l.table.isEarlier {
+		stored, err := readStoredRow(store, row.sourceKey)
+		return l.table.describeRows().ResolveRow(stored).Value, nil, err
+	}
 	value, version, err := readNextValue(store, row.sourceKey)
 	if err != nil || l.table.isLoading() && version <= l.table.getLoadIndex() {
 		return nil, nil, err

@@ -154,6 +154,12 @@ func (l *loader) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	// A transaction for which the load has waited may have restarted it.
+	if l.table.Earlier != nil {
+		if err := l.catchUp(ctx); err != nil || l.table == nil {
+			return err
+		}
+	}
 	for err = errRecordConflict; errors.Is(err, errRecordConflict); {
 		err = l.finishLoad(ctx)
 	}
@@ -199,7 +205,10 @@ func (l *loader) finishLoad(ctx context.Context) error {
 		return err
 	}
 	finished := *current
-	finished.IsLoaded = true
+	if finished.IsLoaded = true; finished.Earlier != nil {
+		// No inspection covers the earlier mapping from here on, so connectors must not confirm its rows.
+		finished.Earlier, finished.Revision = nil, finished.Revision+1
+	}
 	var batch pgx.Batch
 	l.queueRecordSwap(&batch, l.table.name, current, current.newSuccessor(finished))
 	return l.conn.SendBatch(ctx, &batch).Close()

@@ -125,7 +125,7 @@ func (r *reconciler) readDatabase(ctx context.Context) (next *agreement, _ error
 		var batch pgx.Batch
 		next, r.hasChangedCatalog = r.queueSystemRows(&batch), false
 		if err = r.control.SendBatch(ctx, &batch).Close(); err == nil {
-			next.catalog, err = catalog.InspectAndCommit(ctx, r.control, r.name, next.cfg)
+			next.catalog, err = catalog.InspectAndCommit(ctx, r.control, r.name, next.cfg, next.listEarlierMappings()...)
 		}
 		return err
 	})
@@ -204,14 +204,17 @@ func (r *reconciler) writeRecords(ctx context.Context, a *agreement, reloadCause
 	if err != nil {
 		return err
 	}
-	blockedViews := a.listBlockedViews()
-	// The order prevents a deadlock between connectors.
-	for _, table := range slices.Sorted(maps.Keys(a.records)) {
-		previous := a.records[table]
-		next, err := r.planRecord(ctx, a, table, cmp.Or(reloadCauses[previous.getToken()], labelCauses[table]))
-		if err != nil {
+	planned := map[string]record{}
+	for table, previous := range a.records {
+		cause := cmp.Or(reloadCauses[previous.getToken()], labelCauses[table])
+		if planned[table], err = r.planRecord(ctx, a, table, cause); err != nil {
 			return err
 		}
+	}
+	blockedViews := a.listBlockedViews(a.listUnservedViews(planned))
+	// The order prevents a deadlock between connectors.
+	for _, table := range slices.Sorted(maps.Keys(a.records)) {
+		previous, next := a.records[table], planned[table]
 		next.BlockedViews = blockedViews
 		if a.records[table] = previous.newSuccessor(next); a.records[table] != previous {
 			r.queueRecordSwap(&batch, table, previous, a.records[table])
@@ -254,7 +257,7 @@ func (r *reconciler) findRenamedLabels(ctx context.Context, a *agreement) (map[s
 }
 
 // listBlockedViews keeps those that the configuration no longer has, because a cache can still have their definitions.
-func (a *agreement) listBlockedViews() []string {
+func (a *agreement) listBlockedViews(unserved []string) []string {
 	isBlocked := map[string]bool{}
 	for _, known := range a.records {
 		for _, fingerprint := range known.getBlockedViews() {
@@ -262,6 +265,9 @@ func (a *agreement) listBlockedViews() []string {
 		}
 	}
 	maps.Copy(isBlocked, a.catalog.IsViewBlocked)
+	for _, fingerprint := range unserved {
+		isBlocked[fingerprint] = true
+	}
 	maps.DeleteFunc(isBlocked, func(_ string, isKept bool) bool { return !isKept })
 	return slices.Sorted(maps.Keys(isBlocked))
 }

@@ -55,6 +55,9 @@ type recordExtension struct {
 	Mapping string `json:",omitempty"`
 	// IsStaged says that the rows from before this load or problem stay readable until a load has replaced them all.
 	IsStaged bool `json:",omitempty"`
+	// Earlier is the record of the mapping that is served until this load ends. EarlierToken keeps its token afterwards.
+	Earlier      *record `json:",omitempty"`
+	EarlierToken string  `json:",omitempty"`
 	// Revision grows with each record of one Token that follows a time in which the rows were not the source's state.
 	Revision uint64 `json:",omitempty"`
 	// These are from catalog.TableDetails.

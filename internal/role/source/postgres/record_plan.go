@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -30,7 +29,8 @@ func (r *reconciler) planRecord(ctx context.Context, a *agreement, table, cause 
 		MaxTransactionSize: a.cfg.Postgres.MaxTransactionSize,
 		recordExtension:    a.newExtension(table, shape),
 	}
-	restarted.IsStaged = !r.isForSnapshot && previous.keepsRows(restarted.Mapping)
+	// The rows of an earlier mapping are kept only while its record describes them.
+	restarted.IsStaged = !r.isForSnapshot && previous.keepsRows(restarted.Mapping) && previous.Earlier == nil
 	switch {
 	case shape == nil:
 		restarted.Cause, restarted.IsUnmapped = cmp.Or(problem, "it has no mapping"), problem == ""
@@ -44,8 +44,16 @@ func (r *reconciler) planRecord(ctx context.Context, a *agreement, table, cause 
 		restarted.Cause = "this problem has ended: " + previous.Cause
 	default:
 		amended, reloadCause, err := r.amendRecord(ctx, a, previous, &restarted)
+		earlier := previous.findEarlierRecord(restarted.Mapping)
+		canServe := cause == "" && earlier.canServeBeside(shape, a.catalog, table)
+		if previous.Earlier != nil && (!canServe || previous.Mapping != restarted.Mapping) {
+			cause = cmp.Or(cause, "its table or its mapping changed during the load of a new mapping")
+		}
 		if restarted.Cause = cmp.Or(reloadCause, cause); err != nil || restarted.Cause == "" {
 			return amended, err
+		} else if canServe && earlier == previous {
+			restarted.Cause, restarted.IsStaged = "its mapping has changed", true
+			restarted.Earlier, restarted.EarlierToken = earlier, earlier.Token
 		}
 	}
 	return restarted, nil
@@ -64,7 +72,7 @@ func (a *agreement) newExtension(table string, shape *catalog.Shape) (extension 
 		extension.TakesNewColumns = len(mapping.Columns) == 0 && mapping.ValueColumn == ""
 	}
 	if a.isExtended {
-		extension.Mapping = fmt.Sprintf("%q", *mapping)
+		extension.Mapping = formatMapping(mapping)
 		extension.DefaultLeaves, extension.Suspension = details.DefaultLeaves, details.Suspension
 	}
 	return extension

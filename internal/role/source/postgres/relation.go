@@ -62,7 +62,13 @@ func (d *decoder) listBindings(r *relation) []*binding {
 		return r.bindings
 	}
 	r.bindings, r.tablesVersion = nil, d.tablesVersion
-	for _, table := range append(slices.Collect(maps.Values(d.tableStates)), d.systemTable) {
+	tables := append(slices.Collect(maps.Values(d.tableStates)), d.systemTable)
+	for _, table := range d.tableStates {
+		if earlier := table.newEarlierState(); earlier != nil {
+			tables = append(tables, earlier)
+		}
+	}
+	for _, table := range tables {
 		if table.Shape.HasLeaf(r.RelationID) {
 			r.bindings = append(r.bindings, r.bindTable(table, d.encoding))
 		} else if endIndex := table.start.RemovedLeaves[r.RelationID]; endIndex != 0 {

@@ -85,7 +85,7 @@ func (d *decoder) restorePreviousRows(index freshness.CommitIndex, table *tableS
 	header, _ := rows.CutFirst()
 	from, _ := codec.CutUint(header.Value)
 	err := d.visitStoredRows(table, rows, func(saved *change.Change, stored tablestatus.Row) error {
-		staged := tablestatus.StagedRow{IsRestored: true, Next: selectNextValue(stored.Value)}
+		staged := tablestatus.StagedRow{ReplacesPrevious: true, Next: selectNextValue(stored.Value)}
 		staged.Previous = tablestatus.Row{Value: saved.Value, IsFound: saved.Kind == change.KindSet,
 			Version: saved.Index}
 		if !staged.Previous.IsFound {

@@ -18,10 +18,12 @@ const (
 	stateReady   = "ready"
 	stateLoading = "loading"
 	stateBlocked = "blocked"
+	// stateReplacing is a load beside the earlier mapping, which stays current.
+	stateReplacing = "replacing"
 )
 
 var (
-	tableStateMetric = prometheus.NewDesc("freshpath_postgres_table_state", "1 for the state of each mapped table: ready, loading or blocked. A view appears only while it is blocked.", []string{"table", "state"}, nil)
+	tableStateMetric = prometheus.NewDesc("freshpath_postgres_table_state", "1 for the state of each mapped table: ready, replacing, loading or blocked. A view appears only while it is blocked.", []string{"table", "state"}, nil)
 	failedRowsMetric = prometheus.NewDesc("freshpath_postgres_failed_rows", "Rows whose keys are refused, because they cannot be converted.", []string{"table"}, nil)
 	streamingMetric  = prometheus.NewDesc("freshpath_postgres_streaming", "1 while the connector follows its slot.", nil, nil)
 )
@@ -46,6 +48,9 @@ func (c *Connector) listTableStatuses() (statuses []tableStatus) {
 			status.State, status.Cause = stateBlocked, table.Cause
 		case table.isLoading() || table.Suspension != "":
 			status.State, status.Cause = stateLoading, cmp.Or(table.start.Backlog.Cause, table.Suspension, table.Cause)
+			if table.describeRefusal() == "" {
+				status.State = stateReplacing
+			}
 			if delayCause, isKnown := c.loadDelayCauses.Load(table.getLoadID()); isKnown {
 				status.Cause += "; " + delayCause.(string)
 			}
@@ -82,7 +87,7 @@ func (c *Connector) collectMetrics(output chan<- prometheus.Metric) {
 	sendFlag(streamingMetric, c.streaming.Load() != nil)
 	for _, status := range c.listTableStatuses() {
 		output <- prometheus.MustNewConstMetric(failedRowsMetric, prometheus.GaugeValue, float64(status.FailedRowCount), status.Table)
-		for _, state := range []string{stateReady, stateLoading, stateBlocked} {
+		for _, state := range []string{stateReady, stateReplacing, stateLoading, stateBlocked} {
 			sendFlag(tableStateMetric, status.State == state, status.Table, state)
 		}
 	}

@@ -65,7 +65,11 @@ func (g *gate) computeStatus(name string, newest *record) (status tablestatus.St
 		return status, isAhead
 	}
 	status.SwitchIndex, status.AddedFields = reached.start.Switch, reached.start.AddedFields
-	if status.Cause == "" || !reached.keepsRows(newest.Mapping) || previous.version == 0 || previous.IsRefused() {
+	status.IsStaging = reached.start.Earlier != nil
+	// Only the record that names an earlier mapping blocks the views which do not fit its rows.
+	keepsRows := (reached.keepsRows(newest.Mapping) || reached.keepsRows(reached.Mapping) &&
+		newest.EarlierToken == reached.Token) && (!reached.start.HasEarlierRows || reached.Earlier != nil)
+	if status.Cause == "" || !keepsRows || previous.version == 0 || previous.IsRefused() {
 		return status, isAhead
 	}
 	if status.LastValid = previous.LastValid; previous.Cause == "" {
@@ -73,7 +77,7 @@ func (g *gate) computeStatus(name string, newest *record) (status tablestatus.St
 	}
 	// In any other state, a later commit from another connector can change a row without a new status.
 	status.LastValid.IsIntact = previous.changedAt <= status.LastValid.Through &&
-		(reached.start.IsStaging || reached.Shape == nil)
+		(reached.start.IsStaging && !status.IsStaging || reached.Shape == nil)
 	return status, isAhead
 }
 
@@ -96,7 +100,7 @@ func (g *gate) addStatuses(records map[string]*record) change.Batch {
 		case isAhead || hasUnreachedBlock:
 			repeated, row.version = append(repeated, name), g.pendingCommits[len(g.pendingCommits)-1].index
 		case row.isDue || row.version == 0 || !bytes.Equal(row.encoded, encoded) ||
-			status.LastValid.IsSet() && time.Since(row.writtenAt) >= outdatedRepeatInterval:
+			(status.LastValid.IsSet() || status.IsStaging) && time.Since(row.writtenAt) >= outdatedRepeatInterval:
 			changed, row.version = append(changed, name), g.pendingCommits[0].index
 		default:
 			continue

@@ -47,6 +47,8 @@ type tableState struct {
 	start startIndexes
 	// backlogLog holds the changes of start.Backlog, if this session has decoded them, until a loader takes them.
 	backlogLog chan *changeLog
+	// isEarlier marks a result of newEarlierState.
+	isEarlier bool
 }
 
 // startIndexes is what the stream adds to a record. The indexes are zero for what a snapshot of all tables has loaded.
@@ -60,6 +62,9 @@ type startIndexes struct {
 	Backlog       backlog                          `json:",omitzero"`
 	// IsStaging says that each change of a row is stored as a tablestatus.StagedRow.
 	IsStaging bool `json:",omitempty"`
+	// HasEarlierRows says that the previous values are of an earlier mapping. Earlier is set while they are current.
+	HasEarlierRows bool          `json:",omitempty"`
+	Earlier        *startIndexes `json:",omitempty"`
 	// These are from tablestatus.Status.
 	Switch      freshness.CommitIndex    `json:",omitempty"`
 	AddedFields []tablestatus.AddedField `json:",omitempty"`
@@ -118,6 +123,8 @@ func (t *tableState) describeRows() *tablestatus.Status {
 func (t *tableState) describeRefusal() string {
 	if t == nil {
 		return "it is not loaded"
+	} else if t.start.Earlier != nil {
+		return t.Suspension
 	} else if t.hasBacklog() {
 		return "it is being loaded, because " + t.start.Backlog.Cause
 	}

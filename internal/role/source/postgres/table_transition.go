@@ -38,6 +38,9 @@ func (d *decoder) applyRecord(index freshness.CommitIndex, name string, encoded 
 	if state.record = next; next.Shape == nil {
 		return d.replaceState(index, state)
 	}
+	if next.Earlier == nil {
+		state.start.Earlier = nil
+	}
 	for oid := range next.Shape.Leaves {
 		if !previous.Shape.HasLeaf(oid) {
 			state.start.Leaves[oid] = index
@@ -71,6 +74,10 @@ func (d *decoder) beginLoad(index freshness.CommitIndex, name string, previous *
 	state := &tableState{name: name, record: next, start: startIndexes{Load: index}}
 	if previous != nil {
 		state.start.AddedFields, state.start.Switch = previous.start.AddedFields, previous.start.Switch
+		state.start.HasEarlierRows = previous.start.HasEarlierRows || next.Earlier != nil
+		if next.Earlier != nil && !previous.isLoading() {
+			state.start.Earlier = &previous.start
+		}
 	}
 	state.start.IsStaging = next.IsStaged && next.isLoading()
 	switch {
@@ -94,7 +101,7 @@ func (d *decoder) beginBacklog(index freshness.CommitIndex, table *tableState, b
 	} else {
 		state.start.IsStaging = true
 	}
-	begun.Index = index
+	begun.Index, state.start.Earlier = index, nil
 	state.start.Backlog, state.backlogLog = begun, make(chan *changeLog, 1)
 	if log != nil {
 		state.backlogLog <- log.takeEntries()
@@ -112,7 +119,9 @@ func (d *decoder) restartLoad(index freshness.CommitIndex, table *tableState) er
 }
 
 func (d *decoder) reportLoad(table *tableState, cause string) {
-	if table.start.IsStaging {
+	if table.start.Earlier != nil {
+		d.env.Logger.Info("a new mapping is loaded beside the earlier one", "table", table.name)
+	} else if table.start.IsStaging {
 		d.env.Logger.Warn("a table ages while it is loaded", "table", table.name, "cause", cause)
 	} else {
 		d.env.Logger.Warn("a table is refused while it is loaded", "table", table.name, "cause", cause)
@@ -146,7 +155,7 @@ func (d *decoder) replaceState(index freshness.CommitIndex, next *tableState) er
 func (d *decoder) completeLoad(index freshness.CommitIndex, table *tableState) error {
 	d.env.Logger.Info("a table is loaded", "table", table.name)
 	start := &table.start
-	if start.Switch = 0; start.IsStaging {
+	if start.Switch, start.HasEarlierRows = 0, false; start.IsStaging {
 		start.IsStaging, start.Switch = false, index
 	}
 	start.AddedFields = slices.DeleteFunc(start.AddedFields,

@@ -19,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // SystemTable is the base table of the cluster's own rows, such as its settings.
@@ -79,6 +80,8 @@ type Catalog struct {
 	Problems map[string]string
 	// Details has the tables of Shapes.
 	Details map[string]TableDetails
+	// EarlierShapes is Shapes for the earlier mappings of InspectAndCommit.
+	EarlierShapes map[string]*Shape
 	ViewCheck
 	// System is the shape of SystemTable.
 	System *Shape
@@ -102,6 +105,8 @@ type Catalog struct {
 	unusedLocale string
 	// partitionOIDs are the leaves of all partitioned tables.
 	partitionOIDs []uint32
+	// earlierTables holds the columns of EarlierShapes.
+	earlierTables map[string]viewlang.Table
 	// publication is nil if it does not exist.
 	publication *publication
 }
@@ -109,15 +114,20 @@ type Catalog struct {
 // Inspect reads the settings of the database, the objects called name, and the tables that cfg maps. cfg may be
 // nil. tx must have one snapshot for all its statements. Inspect changes nothing, and locks no mapped table.
 func Inspect(ctx context.Context, tx pgx.Tx, name string, cfg *config.Config) (*Catalog, error) {
-	return inspectCatalog(ctx, tx.Conn(), name, cfg, false)
+	return inspectCatalog(ctx, tx.Conn(), name, cfg, nil, false)
 }
 
 // InspectAndCommit is Inspect for a connection that has run BeginSQL. It ends that transaction without a further round trip.
-func InspectAndCommit(ctx context.Context, conn *pgx.Conn, name string, cfg *config.Config) (*Catalog, error) {
-	return inspectCatalog(ctx, conn, name, cfg, true)
+// earlier are mappings that cfg has replaced.
+func InspectAndCommit(
+	ctx context.Context, conn *pgx.Conn, name string, cfg *config.Config, earlier ...config.PostgresTable,
+) (*Catalog, error) {
+	return inspectCatalog(ctx, conn, name, cfg, earlier, true)
 }
 
-func inspectCatalog(ctx context.Context, conn *pgx.Conn, name string, cfg *config.Config, commits bool) (*Catalog, error) {
+func inspectCatalog(
+	ctx context.Context, conn *pgx.Conn, name string, cfg *config.Config, earlier []config.PostgresTable, commits bool,
+) (*Catalog, error) {
 	c := &Catalog{name: name, schema: QuoteName(name), Shapes: map[string]*Shape{}, Problems: map[string]string{}}
 	c.Details = map[string]TableDetails{}
 	mappings := []config.PostgresTable{{
@@ -129,7 +139,7 @@ func inspectCatalog(ctx context.Context, conn *pgx.Conn, name string, cfg *confi
 	var batch pgx.Batch
 	batch.Queue(settingsSQL, name+"__", requiredFunctions).QueryRow(c.checkSettings)
 	batch.Queue(installedSQL, name).QueryRow(c.checkInstallation)
-	relations := c.queueRelations(&batch, mappings)
+	relations := c.queueRelations(&batch, slices.Concat(mappings, earlier))
 	err := conn.SendBatch(ctx, &batch).Close()
 	var lastBatch pgx.Batch
 	if c.isInstalled {
@@ -144,7 +154,9 @@ func inspectCatalog(ctx context.Context, conn *pgx.Conn, name string, cfg *confi
 	if err != nil {
 		return nil, fmt.Errorf("inspect the database: %w", err)
 	}
+	relations, earlierRelations := relations[:len(mappings)], relations[len(mappings):]
 	c.checkPublicationOwner(relations)
+	c.checkEarlierMappings(earlier, earlierRelations)
 	if relations[0] == nil {
 		c.addError(c.formatAddTableSQL(mappings[0].From), "publication %s lacks table %s", c.schema, mappings[0].From)
 	} else if c.System, _ = c.checkTable(&mappings[0], relations[0]); c.System != nil {
