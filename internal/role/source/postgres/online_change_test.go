@@ -146,6 +146,18 @@ func TestLargePartitionIsRemovedWithoutScan(t *testing.T) {
 	require.Equal(t, [2]int{1, 0}, [2]int{c.countReloads(), c.countScans()})
 }
 
+func TestInterruptedRemovalOfPartitionLeavesNoRow(t *testing.T) {
+	t.Parallel()
+	hook := formatMessageHook("IF length($3) > 16 THEN IF nextval('public.patches') = 2 THEN RAISE 'lost'; END IF; END IF")
+	f := newFixture(t, rangeTable+`; CREATE SEQUENCE patches; GRANT ALL ON patches TO PUBLIC;
+		CREATE TABLE large PARTITION OF prices FOR VALUES FROM (3000) TO (30000);
+		INSERT INTO prices SELECT generate_series(3000, 29999), 1`+hook, plainMapping+", max_transaction_size: 16KiB")
+	c := f.startConnector("a").waitUntilFresh()
+	f.server.Execute("DROP TABLE large")
+	c.requireRowsOfQuery(valueSQL)
+	require.Greater(t, pgtest.Query[int](f.server, "SELECT last_value FROM patches"), 2)
+}
+
 // DETACH CONCURRENTLY waits for the writer, whose changes one connector has converted before the removal.
 func TestTransactionThatOutlastsItsPartitionLeavesNoRow(t *testing.T) {
 	t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/store/storage"
 )
@@ -23,6 +24,9 @@ func (l *loader) loadTable(ctx context.Context) error {
 	isKnown, err := l.sortBacklog(ctx, sorted, patches)
 	if isKnown && err == nil {
 		err = l.ReadInBulk(func(readRow storage.RowReader) error { return emitRows(ctx, sorted, readRow, patches) })
+		if err == nil {
+			err = l.deleteLeafEntries(ctx, patches)
+		}
 	} else if err == nil {
 		sorted.discard()
 		if err = l.sortTable(ctx, sorted); err == nil {
@@ -50,7 +54,12 @@ func (l *loader) sortBacklog(ctx context.Context, sorted *sorter, patches *patch
 		defer log.closeSpool()
 		err = log.visitEntries(addRow)
 	} else if removedOIDs := l.table.start.Backlog.Leaves; removedOIDs != nil {
-		err = visitRemovedKeys(l.Store, l.table, removedOIDs, func(key []byte) error { return addRow(key, nil) })
+		err = visitRemovedKeys(l.Store, l.table, removedOIDs, func(key []byte) error {
+			if keyspace.IsPrivate(key) {
+				return nil
+			}
+			return addRow(key, nil)
+		})
 	} else {
 		return false, nil
 	}
@@ -58,6 +67,18 @@ func (l *loader) sortBacklog(ctx context.Context, sorted *sorter, patches *patch
 		return false, nil
 	}
 	return true, cmp.Or(err, writer.flushRows())
+}
+
+// deleteLeafEntries must follow the deletes of the rows of a backlog's leaves, which another attempt finds by them.
+func (l *loader) deleteLeafEntries(ctx context.Context, patches *patchWriter) (err error) {
+	for _, oid := range l.table.start.Backlog.Leaves {
+		prefix := string(appendLeafKey(nil, l.table.name, oid, nil))
+		err = scanRows(l.Store, prefix, func(key, _ []byte) error { return patches.addRow(ctx, key, nil, nil) })
+		if err != nil {
+			break
+		}
+	}
+	return err
 }
 
 func (l *loader) sortTable(ctx context.Context, sorted *sorter) error {
