@@ -60,12 +60,20 @@ func (d *decoder) commitTransaction(ctx context.Context, t *transaction, id comm
 // needsOwnSegment reports whether log can read the Store, or begin a backlog.
 func (d *decoder) needsOwnSegment(log *changeLog) bool {
 	current := d.tableStates[log.table.name]
-	if log.earlier != nil && (log.hasOnlyEarlierKeys() || log.earlier.changesRemovedLeaf(log.earlier.table) ||
-		int64(log.byteCount+log.earlier.byteCount) > min(batchBytes, current.MaxTransactionSize)) {
-		return true
+	if current == nil {
+		return log.needsStore()
 	}
-	return log.needsStore() || current != nil &&
-		(int64(log.byteCount) > min(batchBytes, current.MaxTransactionSize) || log.changesRemovedLeaf(current))
+	byteCount := log.byteCount
+	if current.HasLeafIndex && current.isLoading() {
+		byteCount *= 2
+	}
+	if log.earlier != nil {
+		if byteCount += log.earlier.byteCount; log.hasOnlyEarlierKeys() || log.earlier.changesRemovedLeaf(log.earlier.table) {
+			return true
+		}
+	}
+	return log.needsStore() || int64(byteCount) > min(batchBytes, current.MaxTransactionSize) ||
+		log.changesRemovedLeaf(current)
 }
 
 func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) error {
@@ -117,6 +125,9 @@ func (d *decoder) applyLog(index freshness.CommitIndex, log *changeLog, maxBytes
 	}
 	if table.isLoading() && log.findLastNumber(truncateKey) != 0 {
 		log.problem = "table " + table.Shape.From + " was truncated during a load"
+	}
+	if table.isLoading() {
+		log.addLeafEntries()
 	}
 	byteCount, err = log.resolveEntries(d.Store, index, maxBytes)
 	if err == nil && table.start.Earlier != nil {

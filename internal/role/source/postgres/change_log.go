@@ -50,6 +50,8 @@ type changeLog struct {
 	hasDroppedEntries bool
 	// firstChanges holds that of each leaf, if the table has a leaf index.
 	firstChanges map[uint32]leafChange
+	// leafRuns divides the entries by their leaf then, at least while they are within maxLogBytes.
+	leafRuns []leafRun
 	// spool, if set, continues entries. createSpool, unless it is nil, returns one if memory is short.
 	spool       *changeSpool
 	createSpool func() *changeSpool
@@ -67,6 +69,12 @@ type changeLog struct {
 type leafChange struct {
 	sequence int
 	index    freshness.CommitIndex
+}
+
+// leafRun is a series of consecutive changes of one leaf.
+type leafRun struct {
+	firstSequence int
+	oid           uint32
 }
 
 type logEntry struct {
@@ -183,6 +191,9 @@ func (l *changeLog) noteLeaf(oid uint32, noted leafChange) {
 	if _, isKnown := l.firstChanges[oid]; !isKnown {
 		l.firstChanges[oid] = noted
 	}
+	if count := len(l.leafRuns); (count == 0 || l.leafRuns[count-1].oid != oid) && !l.exceedsLimit() {
+		l.leafRuns = append(l.leafRuns, leafRun{firstSequence: noted.sequence, oid: oid})
+	}
 }
 
 // changesRemovedLeaf reports whether a record of table has removed a leaf since the transaction changed it.
@@ -223,6 +234,9 @@ func (l *changeLog) appendEntry(sequence int, key, value []byte, partial *partia
 // removeEntries undoes the messages from sequence on.
 func (l *changeLog) removeEntries(sequence int) {
 	maps.DeleteFunc(l.firstChanges, func(_ uint32, first leafChange) bool { return first.sequence >= sequence })
+	for len(l.leafRuns) > 0 && l.leafRuns[len(l.leafRuns)-1].firstSequence >= sequence {
+		l.leafRuns = l.leafRuns[:len(l.leafRuns)-1]
+	}
 	if l.spool != nil && sequence > l.spool.firstSequence {
 		l.spool.removeEntries(sequence)
 		return

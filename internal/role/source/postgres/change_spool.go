@@ -112,6 +112,10 @@ func (l *changeLog) loadSpool() error {
 	}
 	defer func() { _ = spool.file.Close() }()
 	l.spool, l.createSpool = nil, nil
+	// These already reflect the rollbacks, after which later changes have had the same sequences.
+	firstChanges, leafRuns := l.firstChanges, l.leafRuns
+	l.firstChanges, l.leafRuns = nil, nil
+	defer func() { l.firstChanges, l.leafRuns = firstChanges, leafRuns }()
 	return spool.visitCalls(func(call *spooledCall) error {
 		if !call.isEntry {
 			l.removeEntries(call.sequence)

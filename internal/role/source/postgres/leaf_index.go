@@ -7,6 +7,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/store/storage"
 )
@@ -24,6 +25,27 @@ func formatLeafIndexPrefix(table string) string { return leafKeyPrefix + table +
 func appendLeafKey(buffer []byte, table string, leafOID uint32, key []byte) []byte {
 	buffer = append(append(append(buffer, leafKeyPrefix...), table...), ':')
 	return append(binary.BigEndian.AppendUint32(buffer, leafOID), key...)
+}
+
+// addLeafEntries adds the entry of each updated row, for a commit during a load. A scan can miss such a row, which has
+// moved between its statements, and would then delete or omit the entry. It must follow loadSpool.
+func (l *changeLog) addLeafEntries() {
+	if len(l.leafRuns) == 0 || l.exceedsLimit() {
+		return
+	}
+	l.createSpool = nil
+	runs := l.leafRuns
+	var leafKey []byte
+	for _, entry := range l.entries {
+		for len(runs) > 1 && runs[1].firstSequence <= entry.sequence {
+			runs = runs[1:]
+		}
+		if key := l.getContent(entry.key); !entry.isSuperseded && !keyspace.IsPrivate(key) {
+			if leafKey = appendLeafKey(leafKey[:0], l.table.name, runs[0].oid, key); l.findLastNumber(leafKey) == 0 {
+				l.appendEntry(entry.sequence, leafKey, []byte{}, nil)
+			}
+		}
+	}
 }
 
 // visitRemovedKeys passes the key of each row of the leaves removedOIDs, and that of its entry, to visit.

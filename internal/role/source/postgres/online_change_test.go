@@ -158,6 +158,35 @@ func TestInterruptedRemovalOfPartitionLeavesNoRow(t *testing.T) {
 	require.Greater(t, pgtest.Query[int](f.server, "SELECT last_value FROM patches"), 2)
 }
 
+// A scan that misses an updated row neither keeps nor adds its entry in the leaf index.
+func TestUpdateDuringLoadWritesItsLeafEntry(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, rangeTable, plainMapping)
+	a := f.startConnector("a").waitUntilFresh()
+	f.url += immediateStreaming
+	b := f.startConnector("b").waitUntilFresh()
+	// The open transaction delays the load.
+	f.connect("BEGIN; UPDATE prices SET cents = 0 WHERE id = 5")
+	f.applyConfig(parseConfig(t, wholeRowMapping))
+	a.waitUntil("the load", func() bool { return a.tables.Load()["price"].isLoading() })
+	f.server.Execute(`BEGIN; UPDATE prices SET cents = 0 WHERE id = 1; SAVEPOINT s;
+		UPDATE prices SET cents = 0 WHERE id = 1001; ROLLBACK TO s; UPDATE prices SET cents = 0 WHERE id = 2001; COMMIT`)
+	for _, c := range []*runningConnector{a.waitUntilFresh(), b.waitUntilFresh()} {
+		var written []string
+		require.NoError(t, c.ScanPrefix([]byte(leafKeyPrefix), func(key, _ []byte, version freshness.CommitIndex) bool {
+			if version > c.tables.Load()["price"].getLoadIndex() {
+				written = append(written, string(key))
+			}
+			return true
+		}))
+		formatKey := func(leaf, key string) string {
+			oid := pgtest.Query[uint32](f.server, "SELECT '"+leaf+"'::regclass::oid")
+			return string(appendLeafKey(nil, "price", oid, []byte(key)))
+		}
+		require.Equal(t, []string{formatKey("low", "price:1"), formatKey("high", "price:2001")}, written)
+	}
+}
+
 // DETACH CONCURRENTLY waits for the writer, whose changes one connector has converted before the removal.
 func TestTransactionThatOutlastsItsPartitionLeavesNoRow(t *testing.T) {
 	t.Parallel()
