@@ -213,9 +213,10 @@ func TestUnchangedToastValueIsNotTakenFromBeforeTheReload(t *testing.T) {
 	c := f.startConnector("a").waitUntilFresh()
 	writer := f.connect("BEGIN; DELETE FROM prices WHERE id = 2")
 	f.applyConfig(parseConfig(t, `tables: [{from: prices, key: "price:id", value: b}]`))
-	c.requireRefusal("it is being loaded")
+	c.waitUntil("the load", func() bool { return c.readStatus().IsStaging })
 	f.server.Execute("UPDATE prices SET a = '' WHERE id = 1")
 	_, err := writer.Exec(t.Context(), "COMMIT")
 	require.NoError(t, err)
+	c.waitUntil("the switch", func() bool { return !c.readStatus().IsStaging })
 	c.requireRows("price:1", strings.Repeat("b", 3000))
 }
