@@ -28,6 +28,9 @@ const (
 // maxRecordsWithoutData bounds consecutive records that cost work and deliver nothing, as crypto/tls does.
 const maxRecordsWithoutData = 16
 
+// maxKeyRecords is below the 2^24.5 records that AES-GCM may protect with one key (RFC 8446, section 5.5).
+const maxKeyRecords = 1 << 24
+
 var errRecordAuthentication = errors.New("a TLS record fails authentication")
 
 // recordWriter belongs to the writer of a Conn.
@@ -38,7 +41,7 @@ type recordWriter struct {
 }
 
 func (w *recordWriter) appendData(output, plaintext []byte) ([]byte, error) {
-	if w.isUpdateRequested.Load() {
+	if w.isUpdateRequested.Load() || w.sequence >= maxKeyRecords {
 		w.isUpdateRequested.Store(false)
 		output = w.appendRecord(output, contentHandshake, []byte{messageKeyUpdate, 0, 0, 1, updateNotRequested})
 		if err := w.updateSecret(); err != nil {

@@ -130,6 +130,19 @@ func TestKeyUpdate(t *testing.T) {
 	require.True(t, c.writer.isUpdateRequested.Load())
 }
 
+func TestKeyChangesAtItsUsageLimit(t *testing.T) {
+	c, peer := newRecordPair(t)
+	writer := &recordWriter{trafficKey: *peer}
+	writer.sequence, c.reader.sequence = maxKeyRecords-1, maxKeyRecords-1
+	for _, expectedSequence := range []uint64{maxKeyRecords, 1, 2} {
+		input, err := writer.appendData(nil, []byte("a"))
+		require.NoError(t, err)
+		requireRecords(t, c, input, "a", "")
+		require.Equal(t, expectedSequence, writer.sequence)
+	}
+	require.NotEqual(t, peer.secret, writer.secret)
+}
+
 // newRecordPair returns a Conn without a socket, and the key of its peer's output.
 func newRecordPair(t *testing.T) (*Conn, *trafficKey) {
 	c, peer, suite, secret := new(Conn), new(trafficKey), cipherSuites[tls.TLS_AES_256_GCM_SHA384], make([]byte, 48)
