@@ -61,7 +61,10 @@ func TestDeadlineAndCloseEndWaits(t *testing.T) {
 	require.NoError(t, s.SetDeadline(time.Now().Add(10*time.Millisecond)))
 	_, err := s.Read(make([]byte, 1))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-	_, err = s.Write(make([]byte, 1))
+	// Each direction has its own timer, so this one can still be running.
+	_, err = s.Write(make([]byte, 64<<20))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	_, err = s.Write(nil)
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 
 	require.NoError(t, s.SetDeadline(time.Time{}))
