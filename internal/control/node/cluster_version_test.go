@@ -123,7 +123,7 @@ func TestClusterVersionReturnsToASourceThatHasLostIt(t *testing.T) {
 		require.Eventually(t, func() bool {
 			_, err := session.Get(t.Context(), "price:b")
 			return err == nil
-		}, time.Second, 20*time.Millisecond)
+		}, 150*time.Millisecond, 20*time.Millisecond)
 		c.writePrice(session)
 	})
 }

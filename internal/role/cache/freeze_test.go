@@ -29,6 +29,11 @@ func TestFreezeInvalidatesEveryAgeUntilTheStreamMeasuresIt(t *testing.T) {
 			batch.AddKey([]byte(key), 0)
 			require.Equal(t, lookup.StateRefused, c.readBatch(0, batch)[0].State, key)
 		}
+		for _, key := range keys {
+			testenv.ReportFreeze(c.caches[0].env)
+			actual := c.readKey(0, key, 0)
+			require.True(t, actual.State == lookup.StateRefused || actual.latency > 0, "key=%s has its old age", key)
+		}
 		time.Sleep(500 * time.Millisecond)
 		require.Equal(t, lookup.StateRefused, c.readKey(0, "order:a", 0).State)
 		require.Equal(t, freshness.StatusDegraded, c.readKey(0, "stock:a", 0).status)

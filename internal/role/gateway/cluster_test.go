@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	commitInterval    = 5 * time.Millisecond
-	tightPaceDuration = 80 * time.Second
+	commitInterval = 5 * time.Millisecond
+	paceDuration   = 80 * time.Second
 )
 
 // cluster has two regions, 60 ms apart, of two gateways each. The first also has the source, a head and the caches.
@@ -83,7 +83,13 @@ func (c countingConn) Write(buffer []byte) (int, error) {
 
 var gatewayNames = []string{"gateway-0", "gateway-1", "gateway-2", "gateway-3"}
 
+// runCluster runs test with the pace of caches that have no tight budget.
 func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
+	runAtPace(t, freshness.PaceIdle, test)
+}
+
+// runAtPace runs test with caches whose readers need pace for paceDuration.
+func runAtPace(t *testing.T, pace freshness.Pace, test func(*testing.T, *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{sourceLog: change.NewTail(1, maxLogBytes), nodes: map[string]*testNode{}}
 		c.Cluster = testenv.NewCluster(t, testenv.NewNode("source", topology.RoleSource), testenv.NewHead("head"))
@@ -96,8 +102,7 @@ func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 			started := c.startNode(node.Name, 0)
 			if node.Role == topology.RoleCache {
 				c.caches = append(c.caches, started)
-				// The limits of the tests are those of readers with tight budgets.
-				started.tracker.RequestPace(freshness.PaceTight, started.env.Clock.Now(), tightPaceDuration)
+				started.tracker.RequestPace(pace, started.env.Clock.Now(), paceDuration)
 			}
 		}
 		time.Sleep(15 * time.Second)

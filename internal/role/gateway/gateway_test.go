@@ -8,12 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/control/fault"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 const healthyAge = 100 * time.Millisecond
 
 func TestGatewayFaultsStayOffTheSource(t *testing.T) {
+	const idleAge = healthyAge + freshness.WatermarkInterval - freshness.TightWatermarkInterval
+	t.Run("tight", func(t *testing.T) { runGatewayFaults(t, freshness.PaceTight, healthyAge) })
+	t.Run("idle", func(t *testing.T) { runGatewayFaults(t, freshness.PaceIdle, idleAge) })
+}
+
+func runGatewayFaults(t *testing.T, pace freshness.Pace, maxHealthyAge time.Duration) {
 	for name, injectFault := range map[string]func(c *cluster, names []string) (heal func()){
 		"killed": func(c *cluster, names []string) func() {
 			for _, name := range names {
@@ -41,12 +48,12 @@ func TestGatewayFaultsStayOffTheSource(t *testing.T) {
 		for scope, names := range map[string][]string{"one": gatewayNames[:1], "region": gatewayNames[:2]} {
 			t.Run(name+"/"+scope, func(t *testing.T) {
 				t.Parallel()
-				runCluster(t, func(t *testing.T, c *cluster) {
+				runAtPace(t, pace, func(t *testing.T, c *cluster) {
 					heal := injectFault(c, names)
 					c.requireFresh(2*time.Second, 1250*time.Millisecond)
 					heal()
 					c.requireFresh(4*time.Second, time.Second)
-					c.requireFresh(8*time.Second, healthyAge)
+					c.requireFresh(8*time.Second, maxHealthyAge)
 					for i, cache := range c.caches {
 						require.Equal(t, gatewayNames[i%2], cache.follower.GetUpstream().Name)
 					}
@@ -74,10 +81,10 @@ func (c *cluster) countCacheTransfers(duration time.Duration) (count float64) {
 }
 
 func TestCachesWithoutTightBudgetsNeedLessTraffic(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *cluster) {
+	runAtPace(t, freshness.PaceTight, func(t *testing.T, c *cluster) {
 		const duration = 10 * time.Second
 		tightCount := c.countCacheTransfers(duration)
-		time.Sleep(tightPaceDuration - 15*time.Second)
+		time.Sleep(paceDuration - 15*time.Second)
 		require.Less(t, c.countCacheTransfers(duration), tightCount/4)
 		c.setLag(gatewayNames, 8*time.Second)
 		require.Less(t, c.countCacheTransfers(duration), tightCount/2, "start of a gateway lag")
@@ -89,7 +96,7 @@ func TestCachesWithoutTightBudgetsNeedLessTraffic(t *testing.T) {
 }
 
 func TestFleetWideFaultsAddNoTraffic(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *cluster) {
+	runAtPace(t, freshness.PaceTight, func(t *testing.T, c *cluster) {
 		const duration = 10 * time.Second
 		calmCount := c.countCacheTransfers(duration)
 		requireRatio := func(name string, maxRatio float64) {

@@ -171,8 +171,13 @@ func (r *testReplica) read(floor freshness.CommitIndex, keys ...[]byte) []lookup
 }
 
 // countFreshKeys requires that each answer is the source's state at its as-of, with an age that is
-// not too small while the source runs, and counts those younger than 100 ms.
+// not too small while the source runs, and counts those younger than 100 ms. Below a head, which sends its
+// watermarks at the pace of the readers, the limit is higher by the difference of the intervals.
 func (r *testReplica) countFreshKeys() (freshCount int) {
+	maxAge := 100 * time.Millisecond
+	if !r.env.Self.IsHead {
+		maxAge += freshness.WatermarkInterval - freshness.TightWatermarkInterval
+	}
 	var keys [][]byte
 	for keyIndex := range testKeyCount {
 		keys = append(keys, formatKey(keyIndex))
@@ -188,7 +193,7 @@ func (r *testReplica) countFreshKeys() (freshCount int) {
 		require.Equal(t, version != 0, item.Found)
 		age := item.Moment.ComputeAge(r.cluster.client.Clock.Now())
 		require.GreaterOrEqual(t, age, time.Duration(int(sourcePosition)-int(item.AsOf))*commitInterval)
-		if age < freshness.WatermarkInterval+80*time.Millisecond {
+		if age < maxAge {
 			freshCount++
 		}
 	}

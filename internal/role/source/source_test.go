@@ -272,9 +272,10 @@ func TestRestartedMemberWaitsToCatchUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		written := commitRequest(c.caches[0], newSet("price:a", "199"))
-		readEscalated := func() lookup.Answer {
+		const tightBudget = 100 * time.Millisecond
+		readEscalated := func(budget time.Duration) lookup.Answer {
 			var batch lookup.Batch
-			batch.Budget = 100 * time.Millisecond
+			batch.Budget = budget
 			batch.AddKey([]byte("price:a"), written.Index)
 			c.caches[0].escalations.Read(t.Context(), &batch, []int{0})
 			return batch.Items[0].Answer
@@ -285,7 +286,8 @@ func TestRestartedMemberWaitsToCatchUp(t *testing.T) {
 		status := c.members["source-0"].GetStatus()
 		require.False(t, status.IsReady)
 		require.Contains(t, status.Details["waiting_for"], "leader")
-		require.Equal(t, lookup.StateRefused, readEscalated().State)
+		require.Equal(t, lookup.StateRefused, readEscalated(0).State)
+		require.Equal(t, lookup.StateRefused, readEscalated(tightBudget).State)
 		env := c.caches[0].env
 		pool := routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock)
 		defer pool.Close()
@@ -295,9 +297,13 @@ func TestRestartedMemberWaitsToCatchUp(t *testing.T) {
 		c.HealFaults()
 		c.waitUntilReady()
 		time.Sleep(time.Second)
-		answer := readEscalated()
-		require.Equal(t, "199", string(answer.Value), answer.Reason)
-		require.Equal(t, written.Index, answer.Version)
-		require.Less(t, answer.Moment.ComputeAge(env.Clock.Now()), 50*time.Millisecond)
+		requireAnswer := func(budget, maxAge time.Duration) {
+			answer := readEscalated(budget)
+			require.Equal(t, "199", string(answer.Value), answer.Reason)
+			require.Equal(t, written.Index, answer.Version)
+			require.Less(t, answer.Moment.ComputeAge(env.Clock.Now()), maxAge)
+		}
+		requireAnswer(0, 50*time.Millisecond+freshness.WatermarkInterval-freshness.TightWatermarkInterval)
+		requireAnswer(tightBudget, 50*time.Millisecond)
 	})
 }
