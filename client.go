@@ -32,6 +32,10 @@ type Options struct {
 	// HedgeDelay, plus a cache's recent latency, is how long it may hold a read before that goes to
 	// another one too. The default is 20 ms.
 	HedgeDelay time.Duration
+	// SendImmediately keeps a busy client from delaying requests, by about 1 ms, so that they share packets. That
+	// cuts the median latency of its reads to a quarter. It is off by default because the caches and the client then
+	// need up to twice the processor time. Turn it on if they have that to spare (journal/adaptive-batching.md).
+	SendImmediately bool
 	// LocalCacheBytes, if positive, keeps that much of fresh answers in this process, each for the rest of
 	// its budget. That saves the round trip of a repeated read. It is off by default because answers are
 	// then up to a whole budget old, not about 100 ms. Turn it on for hot keys on paths with long
@@ -80,6 +84,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		Addresses: options.Addresses, Region: options.Region, ReadTimeout: options.ReadTimeout,
 		HedgeDelay: options.HedgeDelay, TLSConfig: options.TLSConfig, Token: options.Token,
 		DialContext: options.DialContext, HasLocalCache: options.LocalCacheBytes > 0,
+		SendImmediately: options.SendImmediately,
 	})
 	if err != nil {
 		return nil, err

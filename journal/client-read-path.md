@@ -36,3 +36,21 @@ A read does not `select` on its context while its alarm is under 200 ms away. In
 On small virtual machines a packet costs about 90 us, and a client with many caches has too few open calls on each for pacing to begin.
 The option spaces the writes to one cache. It is off by default, because it delays a caller that has the connection to itself.
 It was replaced by [adaptive batching](adaptive-batching.md).
+
+## A packet for each request
+**Problem.** With 1,000 TLS clients in one process, a read of ten keys cost about 70 µs at 10,000 a second. It sends 1.02 packets, so splits and hedges are no cause.
+
+| cause | share of the profile | change |
+| --- | --- | --- |
+| Each client sampled the kernel's clocks itself: 6 system calls a read | 5% | One clock for the process: 0.2 calls. A lone client gains nothing. |
+| The alarm's timer expired after every read, and started a goroutine | 5% | The last reply of an idle connection stops it. |
+| Ranking locked the connections of both caches | 4% | It takes no lock, and reads the second only if the first is slow. |
+| About 25 dependent cache misses from the session to the socket | 10% | Prefetches, at most once a millisecond for a connection. They take 4% themselves. |
+
+They were not timed apart. With two cores for a minimal open-loop generator, which takes 9 µs itself, five alternating pairs gave
+82 to 61, 74 to 63, 77 to 66, 78 to 76 and 91 to 73 µs on a busy machine.
+Allocations fell from 2.3 to 0.4 a read.
+
+Half of the rest is the kernel, and most of that is waking an idle virtual processor: the cache's after the send, and a second thread of the client whenever the
+connection's reader hands a reply to its caller. `GOMAXPROCS=1` has no such thread, and took 52 µs against 72. A caller that reads its own reply would avoid it too,
+but an idle connection then has no reader to notice its close. That was not built.

@@ -42,6 +42,8 @@ type loadCommand struct {
 	Seed          uint64              `default:"1" help:"Seed of the arrivals and keys."`
 	SamplePeriod  time.Duration       `default:"50ms" help:"Time between samples of a source's escalation counter."`
 
+	SendImmediately bool `help:"Set that option of the Go client: lower latency, for more processor time."`
+
 	Catalog  bool   `default:"true" negatable:"" help:"Write the catalog first. Without, the values of an earlier run cannot be verified."`
 	Check    bool   `default:"true" negatable:"" help:"Check the history at the end."`
 	History  string `placeholder:"F" help:"Keep the history in this file (default: a temporary one, kept if it is rejected)."`

@@ -42,6 +42,9 @@ func (r *generatorRun) generateLoad(ctx context.Context, historyOutput io.Writer
 		CatalogRowRate: r.CatalogRate, History: historyOutput, SamplePeriod: r.SamplePeriod, KeepsHistograms: true, OnInterval: r.reportInterval,
 	}
 	options.Catalog.FirstStore, target.ClientCount = r.FirstStore, r.ClientCount
+	for i := range target.Regions {
+		target.Regions[i].SendImmediately = r.SendImmediately
+	}
 	disconnect, err := target.Connect(ctx, &options, 0)
 	if err != nil {
 		return err

@@ -18,6 +18,7 @@ type RouterOptions struct {
 	Addresses               []string
 	Region                  string
 	ReadTimeout, HedgeDelay time.Duration
+	SendImmediately         bool
 	TLSConfig               *tls.Config
 	Token                   string
 	DialContext             func(ctx context.Context, address string) (net.Conn, error)
@@ -58,6 +59,7 @@ func DialRouter(ctx context.Context, options RouterOptions) (*Router, error) {
 		options: options, clock: clock.FromContext(ctx),
 		endpoint: &wire.Endpoint{
 			Network: newNetwork(options.DialContext), TLSConfig: options.TLSConfig, Token: options.Token,
+			SendsImmediately: options.SendImmediately,
 		},
 		refreshLock: make(chan struct{}, 1), seedAddresses: map[string]string{},
 	}

@@ -60,7 +60,7 @@ func (e *Endpoint) DialCaller(ctx context.Context, address string, service Servi
 	if err != nil {
 		return nil, err
 	}
-	if service == ServiceClient {
+	if service == ServiceClient && !e.SendsImmediately {
 		conn.pacer = &e.pacer
 	}
 	caller := &Caller{Conn: conn, origin: time.Now()}

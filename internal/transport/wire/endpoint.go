@@ -142,6 +142,8 @@ type Endpoint struct {
 	ClusterVersion ClusterVersion
 	// Logger, if set, receives the errors that other nodes report.
 	Logger *slog.Logger
+	// SendsImmediately omits the pacer on the connections of ServiceClient.
+	SendsImmediately bool
 
 	pacer pacer
 

@@ -41,10 +41,11 @@ func (s costlySocket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func dialPacedCallers(t *testing.T, count int, writeCost time.Duration) ([]*Caller, *atomic.Int64) {
+func dialCallers(t *testing.T, endpoint *Endpoint, count int, writeCost time.Duration) ([]*Caller, *atomic.Int64) {
 	simulated, _ := startServer(t, "cluster")
 	network := &costlyNetwork{Network: simulated, writeCost: writeCost}
-	endpoint, callers := &Endpoint{Network: network}, make([]*Caller, count)
+	endpoint.Network = network
+	callers := make([]*Caller, count)
 	for i := range callers {
 		var err error
 		callers[i], err = endpoint.DialCaller(t.Context(), "server", ServiceClient)
@@ -54,21 +55,29 @@ func dialPacedCallers(t *testing.T, count int, writeCost time.Duration) ([]*Call
 }
 
 func TestBusyClientBatchesByCostOfWrites(t *testing.T) {
-	for writeCost, expectedInterval := range map[time.Duration]time.Duration{3200 * time.Nanosecond: 500 * time.Microsecond, 90 * time.Microsecond: maxHoldTime} {
+	const costlyWrite = 90 * time.Microsecond
+	for name, test := range map[string]struct {
+		writeCost, expectedInterval, maxDelay time.Duration
+		sendsImmediately                      bool
+	}{
+		"costly writes": {costlyWrite, maxHoldTime, maxHoldTime + time.Millisecond, false},
+		"cheap writes":  {3200 * time.Nanosecond, 500 * time.Microsecond, 1500 * time.Microsecond, false},
+		"no pacer":      {costlyWrite, 500 * time.Microsecond, costlyWrite, true},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			callers, writeCount := dialPacedCallers(t, 10, writeCost)
+			callers, writeCount := dialCallers(t, &Endpoint{SendsImmediately: test.sendsImmediately}, 10, test.writeCost)
 			var reads sync.WaitGroup
 			for i := range 20_000 {
 				reads.Go(func() {
 					startedAt := time.Now()
 					_, err := callRead(callers[i%len(callers)], nil)
 					assert.NoError(t, err)
-					assert.Less(t, time.Since(startedAt), replyDelay+expectedInterval+time.Millisecond)
+					assert.LessOrEqual(t, time.Since(startedAt), replyDelay+test.maxDelay, name)
 				})
 				time.Sleep(50 * time.Microsecond)
 			}
 			reads.Wait()
-			require.InEpsilon(t, expectedInterval, 10*time.Second/time.Duration(writeCount.Load()), 0.3)
+			require.InEpsilon(t, test.expectedInterval, 10*time.Second/time.Duration(writeCount.Load()), 0.3, name)
 		})
 	}
 }
@@ -77,7 +86,7 @@ func TestFixedSetOfCallersIsHeldLittle(t *testing.T) {
 	for callerCount, maxLatency := range map[int]time.Duration{1: replyDelay, minPacedCalls: replyDelay, 200: 3 * replyDelay / 2} {
 		synctest.Test(t, func(t *testing.T) {
 			const writeCost, callCount = 90 * time.Microsecond, 200
-			callers, _ := dialPacedCallers(t, 10, writeCost)
+			callers, _ := dialCallers(t, &Endpoint{}, 10, writeCost)
 			startedAt := time.Now()
 			var reads sync.WaitGroup
 			for i := range callerCount {

@@ -25,7 +25,7 @@ func callRead(caller *Caller, payload []byte) (reply []byte, err error) {
 // A read that stayed in the queue would leave every goroutine blocked, which fails the test.
 func TestEveryQueuedReadGetsItsOwnOutcome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		callers, _ := dialPacedCallers(t, 1, 20*time.Microsecond)
+		callers, _ := dialCallers(t, &Endpoint{}, 1, 20*time.Microsecond)
 		caller := callers[0]
 		var readers sync.WaitGroup
 		for readerIndex := range 64 {
