@@ -33,6 +33,8 @@ type rawSocket struct {
 	turns       *memory.Turns
 	receiveErr  error
 	serveEvents func(descriptor uintptr) (isDone bool)
+	// isInterrupted says that handleEvent has ended only for maxEventReads.
+	isInterrupted bool
 	// isDrained says that the last read has left neither input nor the end of the stream in the socket.
 	isDrained, hasTimestamps bool
 	// arrivedAt is the timestamp of the last read, in Unix nanoseconds, or zero.
@@ -56,6 +58,9 @@ type transfer struct {
 
 // maxRawWriteBytes keeps each system call short, because the garbage collector cannot preempt it.
 const maxRawWriteBytes = 256 << 10
+
+// maxEventReads bounds one callback, for which the other sockets of an event loop wait.
+const maxEventReads = 4
 
 // AccelerateSocket returns socket, or a faster equivalent of it.
 func AccelerateSocket(socket net.Conn) net.Conn {
@@ -167,12 +172,16 @@ func (s *rawSocket) ReceiveInput(receiver Receiver, turns *memory.Turns) error {
 		set.Add(s)
 		polled.SetWorkingSet(&set)
 	}
-	err := s.raw.Read(s.serveEvents)
-	return cmp.Or(err, s.receiveErr)
+	for {
+		s.isInterrupted = false
+		if err := s.raw.Read(s.serveEvents); !s.isInterrupted {
+			return cmp.Or(err, s.receiveErr)
+		}
+	}
 }
 
 func (s *rawSocket) handleEvent(descriptor uintptr) (isDone bool) {
-	for {
+	for range maxEventReads {
 		s.turns.BeginTurn()
 		byteCount, errno := s.receive(descriptor, s.receiver.AcquireBuffer())
 		step := s.receiver.ConsumeInput(byteCount)
@@ -190,6 +199,8 @@ func (s *rawSocket) handleEvent(descriptor uintptr) (isDone bool) {
 			return step == StepStop
 		}
 	}
+	s.isInterrupted = true
+	return true
 }
 
 func (t *transfer) attemptWrite(descriptor uintptr) (isDone bool) {
