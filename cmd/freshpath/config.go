@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ import (
 type configCommand struct {
 	Check configCheckCommand `cmd:"" help:"Validate a configuration file and print what it means."`
 	Show  configShowCommand  `cmd:"" help:"Print the configuration of a running cluster."`
+	Plan  configPlanCommand  `cmd:"" help:"Print what 'config apply' would reload, rebuild or refuse. It changes nothing."`
 	Apply configApplyCommand `cmd:"" help:"Replace the configuration of a running cluster, and wait for every node to confirm."`
 }
 
@@ -53,19 +55,50 @@ type configApplyCommand struct {
 	changeFlags
 }
 
-func (c *configApplyCommand) Run(ctx context.Context) error {
+func (c *configApplyCommand) readChange() (change settings.Change, _ error) {
 	if c.File == "" {
-		return exitError{errors.New("the file name is empty"), exitUsage}
+		return change, exitError{errors.New("the file name is empty"), exitUsage}
 	}
 	// The source checks the views, because it knows their columns, and which of them are migrated.
 	cfg, err := config.LoadStored(c.File)
 	if err != nil {
+		return change, err
+	}
+	change = settings.Change{ConfigText: &cfg.Text, ConfigFileName: c.File, IsReapplied: true, IsForced: c.Force}
+	return change, config.CheckNotEmpty(c.File, cfg.Text)
+}
+
+func (c *configApplyCommand) Run(ctx context.Context) error {
+	change, err := c.readChange()
+	if err != nil {
 		return err
 	}
-	if err := config.CheckNotEmpty(c.File, cfg.Text); err != nil {
+	return c.applyChange(ctx, change)
+}
+
+type configPlanCommand struct{ configApplyCommand }
+
+func (c *configPlanCommand) Run(ctx context.Context) error {
+	change, err := c.readChange()
+	if err != nil {
 		return err
 	}
-	return c.applyChange(ctx, settings.Change{ConfigText: &cfg.Text, ConfigFileName: c.File, IsReapplied: true})
+	cluster, err := c.connect(ctx, c.Timeout)
+	if err != nil {
+		return err
+	}
+	plan, err := cluster.FetchPlan(ctx, change)
+	if err != nil {
+		return err
+	}
+	table := newTextTable(os.Stdout)
+	if len(plan.Effects) == 0 {
+		table.printLine("No table is reloaded, and no view is rebuilt.")
+	}
+	for _, name := range slices.Sorted(maps.Keys(plan.Effects)) {
+		table.printLine("%s\t%s", name, plan.Effects[name])
+	}
+	return table.Flush()
 }
 
 type configCheckCommand struct {

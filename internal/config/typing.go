@@ -87,6 +87,12 @@ func (c *Config) HasView(view *View) bool {
 	return table != nil && table.View != nil && table.View.Fingerprint == view.Fingerprint
 }
 
+// IsReplacedBy reports whether c serves a view with the name of view, under another definition or with other types.
+func (c *Config) IsReplacedBy(view *View) bool {
+	table := c.FindTable([]byte(view.Name))
+	return table != nil && table.View != nil && table.View.Refusal == "" && !c.HasView(view)
+}
+
 // Migration describes what becomes of a view if it was written for a release without types.
 type Migration struct {
 	View string

@@ -44,7 +44,10 @@ func TestMappingChangeKeepsTheTableCurrent(t *testing.T) {
 		_, err := holder.Exec(t.Context(), sql)
 		require.NoError(t, err)
 	}
-	stageMapping := func(text string) {
+	stageMapping := func(text, expectedPlan string) {
+		plan, _ := testcluster.RunProgram(t, testcluster.BuildExecutable(t), "config", "plan",
+			testcluster.WriteFile(t, "config.yaml", text), "--address", r.cluster.GetManifest().Nodes[0].HTTPAddress)
+		require.Regexp(t, "^stock +reloaded beside the present mapping.*\n"+expectedPlan+"$", plan)
 		execute("SELECT pg_advisory_lock(1), setval('paused', 1)")
 		applyConfig(t, testcluster.BuildExecutable(t), r.cluster, text)
 		r.server.WaitUntil("SELECT last_value > 1 FROM paused")
@@ -62,7 +65,7 @@ func TestMappingChangeKeepsTheTableCurrent(t *testing.T) {
 	writer.Go(func() { r.writeTransfers(ctx) })
 	connectors := r.cluster.GetManifest().SelectNodes("source", "")
 
-	stageMapping(strings.Replace(onlineConfig, `:sku"}`, `:sku", columns: [store, sku, units, balance]}`, 1))
+	stageMapping(strings.Replace(onlineConfig, `:sku"}`, `:sku", columns: [store, sku, units, balance]}`, 1), "")
 	r.restartNodes(connectors[0].Name)
 	waitUntilReady(t, connectors[0].HTTPAddress)
 	r.requireRowsOfSQL()
@@ -73,8 +76,9 @@ func TestMappingChangeKeepsTheTableCurrent(t *testing.T) {
 	stopReads()
 	reader.Wait()
 
-	stageMapping(strings.Replace(onlineConfig, "copy, card]", "copy, card, unit]", 1) +
-		"\n  unit: {from: \"stock:{<store>}:<sku>\", key: \"unit:{<store>}:<sku>\", select: {unit: row.unit}}")
+	stageMapping(strings.Replace(onlineConfig, "copy, card]", "copy, card, unit]", 1)+
+		"\n  unit: {from: \"stock:{<store>}:<sku>\", key: \"unit:{<store>}:<sku>\", select: {unit: row.unit}}",
+		"unit +refused until the new mappings.*\n")
 	_, err = r.newFlooredSession().Get(t.Context(), "unit:{1}:900")
 	require.ErrorContains(t, err, "waits for the load of a new mapping")
 	for _, nodes := range []string{"view", "cache", connectors[1].Name} {

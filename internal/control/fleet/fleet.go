@@ -127,6 +127,9 @@ func (f *Fleet) printLine(format string, arguments ...any) {
 // Apply stores change and waits until every node serves with it. After it has returned nil, a node
 // that change has drained or removed can be stopped. Otherwise it names each node that has not confirmed.
 func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
+	if err := f.prepareViews(ctx, change); err != nil {
+		return err
+	}
 	document, err := f.submitChange(ctx, change)
 	if err != nil {
 		return err
@@ -160,11 +163,6 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 // submitChange checks change against f.Document, and stores it. If the source refuses it after another change of the
 // topology, it updates f.Document and starts again.
 func (f *Fleet) submitChange(ctx context.Context, change settings.Change) (*settings.Document, error) {
-	timeout := f.Timeout
-	if security.GetAccess(ctx).Token != "" {
-		// The leader can first wait for its call for a concurrent change.
-		timeout += 2 * settings.CollectionTimeout
-	}
 	for {
 		previous := f.Document.Topology
 		next, err := change.EditTopology(previous)
@@ -174,7 +172,7 @@ func (f *Fleet) submitChange(ctx context.Context, change settings.Change) (*sett
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", settings.ErrRefused, err)
 		}
-		submitCtx, cancel := context.WithTimeout(ctx, timeout)
+		submitCtx, cancel := context.WithTimeout(ctx, f.computeSubmitTimeout(ctx))
 		document, err := settings.SubmitChange(submitCtx, wire.TCP{}, previous, change)
 		cancel()
 		if !errors.Is(err, settings.ErrRefused) || len(change.RequiredActive) == 0 {
@@ -190,6 +188,14 @@ func (f *Fleet) submitChange(ctx context.Context, change settings.Change) (*sett
 		}
 		f.Document = latest
 	}
+}
+
+func (f *Fleet) computeSubmitTimeout(ctx context.Context) time.Duration {
+	if security.GetAccess(ctx).Token != "" {
+		// The leader can first wait for its call for a concurrent change.
+		return f.Timeout + 2*settings.CollectionTimeout
+	}
+	return f.Timeout
 }
 
 // listRequiredNodes returns the names of the alternatives of the nodes that leave.

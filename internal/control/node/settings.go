@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source"
+	"github.com/betterfield/freshpath/internal/role/view"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -140,6 +141,9 @@ func (n *node) startSettings() {
 	} else {
 		n.startTask(n.settings.Verify)
 		n.startTask(n.settings.FetchOnRequest)
+	}
+	if builder, isBuilder := n.started.Load().role.(*view.Builder); isBuilder {
+		service.PrepareViews = builder.PrepareViews
 	}
 	if n.options.AllowsRestart {
 		service.Restart = n.restart

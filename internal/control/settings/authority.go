@@ -144,6 +144,9 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 	}
 	if err := a.checkDatabase(current, next, change); err != nil {
 		return err
+	} else if change.IsDryRun {
+		change.plan, err = a.planChange(current, next)
+		return err
 	}
 	next = markMovedTables(current, change.issueVersions(current, recordRemovals(current, next, guard), a.database.GetPosition(), guard))
 	next = a.store.recordEarlierLimit(current, next)

@@ -47,6 +47,8 @@ type Change struct {
 	// IsForced accepts a configuration that breaks clients or sessions, and a topology that interrupts
 	// views or leaves a region without caches. It never accepts a risk to the source.
 	IsForced bool `json:"is_forced,omitempty"`
+	// IsDryRun runs every check, stores nothing, and returns a Plan.
+	IsDryRun bool `json:"is_dry_run,omitempty"`
 	// FinalizesVersion raises the cluster version to the newest that a node supports, if all do.
 	FinalizesVersion bool `json:"finalizes_version,omitempty"`
 	// CommandVersion is the newest cluster version of the binary that sets FinalizesVersion.
@@ -54,6 +56,8 @@ type Change struct {
 
 	// survey is set by the leader, for FinalizesVersion.
 	survey versionSurvey
+	// plan is set by the leader, for IsDryRun.
+	plan *Plan
 }
 
 func (c *Change) isEmpty() bool { return reflect.ValueOf(*c).IsZero() }

@@ -39,6 +39,14 @@ var ErrNotStored = errors.New("no source member has confirmed the change, and re
 // SubmitChange sends change to the source members of placement until their leader has stored or
 // refused it, or ctx ends. It returns the stored Document. It presents the security.Access of ctx.
 func SubmitChange(ctx context.Context, network wire.Network, placement *topology.Map, change Change) (*Document, error) {
+	reply, err := submitToLeader(ctx, network, placement, change)
+	if err != nil {
+		return nil, err
+	}
+	return decompressDocument(bytes.NewReader(reply))
+}
+
+func submitToLeader(ctx context.Context, network wire.Network, placement *topology.Map, change Change) ([]byte, error) {
 	request, err := json.Marshal(change)
 	if err != nil {
 		return nil, err
@@ -53,7 +61,7 @@ func SubmitChange(ctx context.Context, network wire.Network, placement *topology
 				return nil, fmt.Errorf("%w: %w", ErrRefused, refusal)
 			}
 			if len(reply) > 0 {
-				return decompressDocument(bytes.NewReader(reply))
+				return reply, nil
 			}
 			if err == nil {
 				err = errors.New("it is not a leader with a majority")

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -20,7 +21,7 @@ const (
 	// methodWatch carries a watchRequest, and returns a watchReply. With waiting, a reply without a newer
 	// Document takes watchDuration.
 	methodWatch = wire.FirstServiceMethod + iota
-	// methodChange carries a Change in JSON, and returns the resulting compressed Document. The reply is
+	// methodChange carries a Change in JSON, and returns the resulting compressed Document or Plan. The reply is
 	// empty if the node is not a leader that has caught up, or if the caller must dial again.
 	methodChange
 	// methodRestart is empty in both directions.
@@ -31,6 +32,8 @@ const (
 	methodGrant
 	// methodRevoke carries the hashes of tokens, and returns nothing once the node has saved their revocation.
 	methodRevoke
+	// methodPrepare carries Plan.Compressed to a view builder, and returns a Preparation in JSON.
+	methodPrepare
 )
 
 const (
@@ -49,6 +52,8 @@ type Service struct {
 	Authority *Authority
 	// Restart makes the process start again, or returns why it must not. It is nil if the process cannot.
 	Restart func(context.Context) error
+	// PrepareViews returns the fields of a Preparation. It is nil except on a view builder.
+	PrepareViews func(ctx context.Context, next *config.Config) (building, oversized []string, err error)
 
 	newerPeers       chan topology.Node
 	overtakenCallers overtakenCallers
@@ -103,6 +108,8 @@ func (s *Service) serveCall(ctx context.Context, caller wire.Hello, dialedVersio
 		return s.serveWatch(ctx, caller, call.Payload)
 	case call.Method == methodChange && s.Authority != nil:
 		return s.serveChange(ctx, dialedVersion, call.Payload)
+	case call.Method == methodPrepare && s.PrepareViews != nil:
+		return s.servePreparation(ctx, call.Payload)
 	case call.Method == methodRestart && s.Restart != nil:
 		return nil, s.Restart(ctx)
 	}
@@ -200,6 +207,8 @@ func (s *Service) serveChange(ctx context.Context, dialedVersion freshness.Commi
 		return nil, nil
 	case err != nil:
 		return nil, err
+	case change.IsDryRun:
+		return json.Marshal(change.plan)
 	}
 	return s.Store.current.Load().getCompressed(), nil
 }

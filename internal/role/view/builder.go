@@ -18,6 +18,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -38,13 +39,16 @@ type Builder struct {
 	// workers is nil before Run, and is replaced as a whole. Its keys are view names.
 	workers   atomic.Pointer[map[string]*worker]
 	evictions chan eviction
+	// standbyWorkers is replaced as a whole. It can briefly share one with workers.
+	standbyWorkers atomic.Pointer[[]*worker]
+	preparations   chan preparation
 }
 
 // New returns a Builder and registers its services.
 func New(env *environment.Environment) (*Builder, error) {
 	b := &Builder{
 		env: env, directory: env.FileSystem.PathJoin(env.DataDirectory, "views"), evictions: make(chan eviction, 1),
-		pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock),
+		pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), preparations: make(chan preparation),
 	}
 	env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_view_max_memory_bytes", Help: "builder.max_memory, for all views of the node.",
@@ -64,16 +68,24 @@ func (b *Builder) Run(ctx context.Context) error {
 		_, topologyChanged := b.env.Topology.Watch()
 		b.reconcileWorkers(workerCtx, fail, evicted)
 		evicted = eviction{}
+		var standbyCheck <-chan time.Time
+		if len(b.getStandbyWorkers()) > 0 {
+			standbyCheck = time.After(standbyCheckInterval)
+		}
 		select {
 		case evicted = <-b.evictions:
+		case request := <-b.preparations:
+			request.started <- b.startStandbyWorkers(workerCtx, fail, request.next)
+		case <-standbyCheck:
 		case <-configChanged:
 		case <-topologyChanged:
 		case <-workerCtx.Done():
 		}
 	}
 	// There are none if ctx ended before the first iteration.
-	workers := b.getWorkers()
+	workers := b.listAllWorkers()
 	b.workers.Store(nil)
+	b.standbyWorkers.Store(nil)
 	for _, w := range workers {
 		w.stop()
 	}
@@ -93,7 +105,7 @@ func (b *Builder) getWorkers() map[string]*worker {
 func isBuilt(table *config.Table) bool { return table.View != nil && !table.View.IsComputedOnRead() }
 
 // reconcileWorkers keeps each worker whose definition and slots are unchanged, unless it is evicted or
-// was disabled under another configuration, and replaces the others.
+// was disabled under another configuration, and replaces the others, by a standby worker if there is one.
 func (b *Builder) reconcileWorkers(ctx context.Context, fail func(error), evicted eviction) {
 	configuration, slots := b.env.Config.Load(), b.env.FindSelf(b.env.Topology.Load()).Slots
 	previous, retained := b.getWorkers(), map[string]*worker{}
@@ -106,25 +118,40 @@ func (b *Builder) reconcileWorkers(ctx context.Context, fail func(error), evicte
 			retained[name] = w
 		}
 	}
-	if previous != nil {
-		b.workers.Store(&retained)
-	}
-	for name, w := range previous {
-		if retained[name] == nil {
-			w.stop()
-		}
-		if w == evicted.worker {
-			w.removeState()
-		}
-	}
-	current := maps.Clone(retained)
 	var identities []string
 	for _, table := range configuration.Tables {
 		if !isBuilt(table) {
 			continue
 		}
 		identities = append(identities, formatIdentity(table.View, slots))
-		if current[table.Name] != nil {
+		w := b.findStandbyWorker(formatIdentity(table.View, slots))
+		if w == nil || w == evicted.worker || w.refusal != nil {
+			continue
+		}
+		if replaced := previous[table.Name]; replaced != nil && replaced != evicted.worker && replaced.refusal == nil {
+			replaced.standbyUntil = time.Now().Add(retirementDelay)
+			b.addStandbyWorker(replaced)
+		}
+		w.path.Store(table.Path)
+		retained[table.Name] = w
+	}
+	if previous != nil {
+		b.workers.Store(&retained)
+	}
+	b.removeStandbyWorkers(retained, identities, evicted.worker)
+	for name, w := range previous {
+		if retained[name] != w {
+			if w.dataset.metrics.unregisterAll(); !slices.Contains(b.getStandbyWorkers(), w) {
+				w.stop()
+			}
+		}
+		if w == evicted.worker {
+			w.removeState()
+		}
+	}
+	current := maps.Clone(retained)
+	for _, table := range configuration.Tables {
+		if !isBuilt(table) || current[table.Name] != nil {
 			continue
 		}
 		w := b.newWorker(table, slots)
@@ -140,7 +167,13 @@ func (b *Builder) reconcileWorkers(ctx context.Context, fail func(error), evicte
 			defer w.start(ctx, fail)
 		}
 	}
+	for _, w := range current {
+		w.dataset.metrics.registerAll()
+	}
 	b.workers.Store(&current)
+	for _, w := range b.getStandbyWorkers() {
+		identities = append(identities, w.getIdentity())
+	}
 	if err := b.removeObsoleteState(identities); err != nil {
 		b.env.Logger.Warn("cannot remove the state of obsolete views", "error", err)
 	}

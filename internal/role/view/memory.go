@@ -33,7 +33,7 @@ func (b *Builder) getMemoryLimit() int64 {
 // computeFreeBytes returns what the views' rows leave of the limit.
 func (b *Builder) computeFreeBytes() int64 {
 	freeBytes := b.getMemoryLimit()
-	for _, w := range b.getWorkers() {
+	for _, w := range b.listAllWorkers() {
 		freeBytes -= w.dataset.metrics.getMemoryBytes()
 	}
 	return freeBytes
@@ -44,7 +44,7 @@ func (b *Builder) exceedsMemoryLimit() bool { return b.computeFreeBytes() < 0 }
 // computeRecentLimit divides the free memory among the tails and the unlogged changes of all views. Both can be
 // dropped, so they never cost a view its rows.
 func (b *Builder) computeRecentLimit() int {
-	return int(min(max(b.computeFreeBytes()/int64(2*max(1, len(b.getWorkers()))), minRecentBytes), maxRecentBytes))
+	return int(min(max(b.computeFreeBytes()/int64(2*max(1, len(b.getWorkers())+len(b.getStandbyWorkers()))), minRecentBytes), maxRecentBytes))
 }
 
 // eviction asks Run to drop the state of a view.
@@ -54,13 +54,20 @@ type eviction struct {
 	canRestart bool
 }
 
-// checkMemory evicts the largest view if the views exceed the limit. One that is loading comes first, so
+// checkMemory evicts the largest view if the views exceed the limit. A standby or loading one comes first, so
 // that adding a view cannot stop one that has readers. If that is w, it waits for the end of ctx, so w cannot grow
 // meanwhile. It returns the error of ctx.
 func (w *worker) checkMemory(ctx context.Context) error {
 	b := w.builder
-	workers := slices.Collect(maps.Values(b.getWorkers()))
-	if len(workers) == 0 || !b.exceedsMemoryLimit() {
+	if !b.exceedsMemoryLimit() {
+		return ctx.Err()
+	}
+	workers := slices.DeleteFunc(slices.Clone(b.getStandbyWorkers()),
+		func(standby *worker) bool { return standby.dataset.metrics.getMemoryBytes() == 0 })
+	if len(workers) == 0 {
+		workers = slices.Collect(maps.Values(b.getWorkers()))
+	}
+	if len(workers) == 0 {
 		return ctx.Err()
 	}
 	largest := slices.MaxFunc(workers, func(first, second *worker) int {

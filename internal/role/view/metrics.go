@@ -17,10 +17,11 @@ import (
 
 const rowErrorLogInterval = time.Minute
 
-// viewMetrics are the metrics of one view. They are registered while it is built.
+// viewMetrics are the metrics of one view. They are registered while the configuration has its definition.
 type viewMetrics struct {
-	registerer prometheus.Registerer
-	collectors []prometheus.Collector
+	registerer   prometheus.Registerer
+	collectors   []prometheus.Collector
+	isRegistered bool
 
 	inputChanges, backfills, checkpoints, diskErrors prometheus.Counter
 	stateRows, stateBytes, outOfMemory               prometheus.Gauge
@@ -43,10 +44,10 @@ func newViewMetrics(registerer prometheus.Registerer, logger *slog.Logger, viewN
 		logger:     logger, rowErrorLog: rate.Sometimes{Interval: rowErrorLogInterval},
 	}
 	newCounter := func(name, help string) prometheus.Counter {
-		return registerCollector(m, prometheus.NewCounter(prometheus.CounterOpts{Name: name, Help: help}))
+		return addCollector(m, prometheus.NewCounter(prometheus.CounterOpts{Name: name, Help: help}))
 	}
 	newGauge := func(name, help string) prometheus.Gauge {
-		return registerCollector(m, prometheus.NewGauge(prometheus.GaugeOpts{Name: name, Help: help}))
+		return addCollector(m, prometheus.NewGauge(prometheus.GaugeOpts{Name: name, Help: help}))
 	}
 	m.inputChanges = newCounter("freshpath_view_input_changes_total", "Changes of base tables that the view has applied.")
 	m.backfills = newCounter("freshpath_view_backfills_total", "Backfills from a snapshot that have started.")
@@ -54,14 +55,14 @@ func newViewMetrics(registerer prometheus.Registerer, logger *slog.Logger, viewN
 	m.diskErrors = newCounter("freshpath_view_disk_errors_total", "Failures to read or write the view's state on disk.")
 	m.stateRows = newGauge("freshpath_view_state_rows", "Input rows and groups that the view holds in memory.")
 	m.stateBytes = newGauge("freshpath_view_state_bytes", "Encoded size of the view's input rows and groups, without indexes.")
-	registerCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+	addCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_view_failed_rows", Help: "Input rows and groups that cannot be evaluated at present.",
 	}, func() float64 { return float64(m.failedRowCount.Load()) }))
 	m.outOfMemory = newGauge("freshpath_view_out_of_memory", "1 if the view is stopped because of builder.max_memory, otherwise 0.")
-	registerCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+	addCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_view_memory_bytes", Help: "Memory of the view that counts toward builder.max_memory.",
 	}, func() float64 { return float64(m.getMemoryBytes()) }))
-	m.rowErrors = registerCollector(m, prometheus.NewCounterVec(prometheus.CounterOpts{
+	m.rowErrors = addCollector(m, prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "freshpath_view_row_errors_total", Help: "Evaluations that gave no value.",
 	}, []string{"reason"}))
 	for _, reason := range []viewlang.Reason{viewlang.ReasonExpression, viewlang.ReasonKey, viewlang.ReasonRowSize, viewlang.ReasonInput, viewlang.ReasonDuplicateKey} {
@@ -72,17 +73,16 @@ func newViewMetrics(registerer prometheus.Registerer, logger *slog.Logger, viewN
 
 func (m *viewMetrics) getMemoryBytes() int64 { return m.servingBytes.Load() + m.loadingBytes.Load() }
 
-func registerCollector[T prometheus.Collector](m *viewMetrics, collector T) T {
-	m.registerer.MustRegister(collector)
+func addCollector[T prometheus.Collector](m *viewMetrics, collector T) T {
 	m.collectors = append(m.collectors, collector)
 	return collector
 }
 
-func (m *viewMetrics) registerProgress(nodeClock clock.Clock, tracker *freshness.Tracker) {
-	registerCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+func (m *viewMetrics) addProgressGauges(nodeClock clock.Clock, tracker *freshness.Tracker) {
+	addCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_view_applied_index", Help: "Commit index through which the view is built.",
 	}, func() float64 { return float64(tracker.Load().Position) }))
-	registerCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+	addCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_view_age_seconds", Help: "Age of the view, or +Inf until it has caught up.",
 	}, func() float64 {
 		if age := tracker.Load().ComputeAge(nodeClock.Now()); age != freshness.UnknownAge {
@@ -92,10 +92,18 @@ func (m *viewMetrics) registerProgress(nodeClock clock.Clock, tracker *freshness
 	}))
 }
 
-func (m *viewMetrics) unregisterAll() {
-	for _, collector := range m.collectors {
-		m.registerer.Unregister(collector)
+func (m *viewMetrics) registerAll() {
+	if !m.isRegistered {
+		m.registerer.MustRegister(m.collectors...)
 	}
+	m.isRegistered = true
+}
+
+func (m *viewMetrics) unregisterAll() {
+	for i := 0; i < len(m.collectors) && m.isRegistered; i++ {
+		m.registerer.Unregister(m.collectors[i])
+	}
+	m.isRegistered = false
 }
 
 func (m *viewMetrics) reportRowError(key []byte, rowError *viewlang.RowError) {

@@ -37,6 +37,9 @@ func (r reader) ReadPending(ctx context.Context, batch *lookup.Batch) {
 
 // findDataset fails unless the view called name is built from the definition with this fingerprint.
 func (b *Builder) findDataset(name []byte, fingerprint string) (*dataset, error) {
+	if standby := b.findStandbyDataset(name, fingerprint); standby != nil {
+		return standby, nil
+	}
 	switch w := b.getWorkers()[string(name)]; {
 	case w == nil:
 		return nil, fmt.Errorf("view=%.80q is not built by node=%s", string(name), b.env.Self.Name)

@@ -30,6 +30,8 @@ type worker struct {
 	disabledIn *config.Config
 	// retryDelay is the time for which the view is, or was last, disabled. It is zero if the view has fitted since.
 	retryDelay time.Duration
+	// standbyUntil is the end of a standby worker. Only Builder.Run uses it.
+	standbyUntil time.Time
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -44,7 +46,7 @@ func (b *Builder) newWorker(table *config.Table, slots keyspace.SlotRange) *work
 	env, identity := b.env, formatIdentity(table.View, slots)
 	logger := env.Logger.With("view", table.Name)
 	w := &worker{builder: b, dataset: newDataset(table.View, slots, newViewMetrics(env.Metrics, logger, table.Name))}
-	w.dataset.metrics.registerProgress(env.Clock, w.dataset.tracker)
+	w.dataset.metrics.addProgressGauges(env.Clock, w.dataset.tracker)
 	directory := checkpoint.NewDirectory(env.FileSystem, env.FileSystem.PathJoin(b.directory, identity), identity)
 	w.persister = &persister{dataset: w.dataset, directory: directory, logger: logger}
 	w.path.Store(table.Path)

@@ -195,21 +195,9 @@ func (r *reconciler) writeRecords(ctx context.Context, a *agreement, reloadCause
 	if r.isForSnapshot && a.settingsRow == nil && len(a.records) > 0 {
 		batch.Queue(r.formatSwapSQL(), reusedRowName, []byte{}, nil)
 	}
-	for _, mapping := range a.cfg.Postgres.Tables {
-		if _, isKnown := a.records[mapping.GetName()]; !isKnown {
-			a.records[mapping.GetName()] = nil
-		}
-	}
-	labelCauses, err := r.findRenamedLabels(ctx, a)
+	planned, err := r.planRecords(ctx, a, reloadCauses)
 	if err != nil {
 		return err
-	}
-	planned := map[string]record{}
-	for table, previous := range a.records {
-		cause := cmp.Or(reloadCauses[previous.getToken()], labelCauses[table])
-		if planned[table], err = r.planRecord(ctx, a, table, cause); err != nil {
-			return err
-		}
 	}
 	blockedViews := a.listBlockedViews(a.listUnservedViews(planned))
 	// The order prevents a deadlock between connectors.
@@ -224,6 +212,29 @@ func (r *reconciler) writeRecords(ctx context.Context, a *agreement, reloadCause
 		return nil
 	}
 	return r.commitWithQuorum(ctx, &batch)
+}
+
+// planRecords returns the next record of each table that a has or maps, without its blocked views. It writes nothing.
+func (r *reconciler) planRecords(
+	ctx context.Context, a *agreement, reloadCauses map[string]string,
+) (map[string]record, error) {
+	for _, mapping := range a.cfg.Postgres.Tables {
+		if _, isKnown := a.records[mapping.GetName()]; !isKnown {
+			a.records[mapping.GetName()] = nil
+		}
+	}
+	labelCauses, err := r.findRenamedLabels(ctx, a)
+	if err != nil {
+		return nil, err
+	}
+	planned := map[string]record{}
+	for table, previous := range a.records {
+		cause := cmp.Or(reloadCauses[previous.getToken()], labelCauses[table])
+		if planned[table], err = r.planRecord(ctx, a, table, cause); err != nil {
+			return nil, err
+		}
+	}
+	return planned, nil
 }
 
 // findRenamedLabels returns the cause of a reload for each table with an enum label that its record lacks, and that may have had

@@ -110,27 +110,36 @@ func (c *Connector) UpdateTyping(configText string, recorded config.Typing) conf
 func (c *Connector) inspectConfigs(previous, next *config.Config) (
 	before, after *catalog.Catalog, index freshness.CommitIndex, err error,
 ) {
+	err = c.runOnSettingsConnection(func(ctx context.Context, s *session, conn *pgx.Conn) error {
+		err := catalog.ReadInSnapshot(ctx, conn, func(tx pgx.Tx) (err error) {
+			if before, err = catalog.Inspect(ctx, tx, c.name, previous); err == nil {
+				after, err = catalog.Inspect(ctx, tx, c.name, next)
+			}
+			return err
+		})
+		if err == nil {
+			err = conn.QueryRow(ctx, "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint").Scan(&index)
+		}
+		index += freshness.CommitIndex(s.offset)
+		return err
+	})
+	return before, after, index, err
+}
+
+// runOnSettingsConnection calls run with a new connection of the streaming session, for up to settingsTimeout.
+func (c *Connector) runOnSettingsConnection(run func(context.Context, *session, *pgx.Conn) error) error {
 	s := c.streaming.Load()
 	if s == nil {
-		return nil, nil, 0, errors.New("the connector has lost its connection to PostgreSQL")
+		return errors.New("the connector has lost its connection to PostgreSQL")
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), settingsTimeout)
 	defer cancel()
 	conn, err := s.openConnection(ctx, func(*pgx.ConnConfig) {})
 	if err != nil {
-		return nil, nil, 0, err
+		return err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	err = catalog.ReadInSnapshot(ctx, conn, func(tx pgx.Tx) (err error) {
-		if before, err = catalog.Inspect(ctx, tx, c.name, previous); err == nil {
-			after, err = catalog.Inspect(ctx, tx, c.name, next)
-		}
-		return err
-	})
-	if err == nil {
-		err = conn.QueryRow(ctx, "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint").Scan(&index)
-	}
-	return before, after, index + freshness.CommitIndex(s.offset), err
+	return run(ctx, s, conn)
 }
 
 func inspectDatabase(ctx context.Context, conn *pgx.Conn, name string, cfg *config.Config) (inspected *catalog.Catalog, err error) {

@@ -1,0 +1,60 @@
+package postgres
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+)
+
+// PlanTables describes, by table, the records that a reconciler would write under next, and the views that they block.
+func (c *Connector) PlanTables(next *config.Config) (effects map[string]string, _ error) {
+	effects = map[string]string{}
+	return effects, c.runOnSettingsConnection(func(ctx context.Context, s *session, conn *pgx.Conn) (err error) {
+		var batch pgx.Batch
+		r := &reconciler{session: s}
+		a := r.queueSystemRows(&batch)
+		if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
+			return err
+		}
+		a.cfg = next
+		if a.catalog, err = catalog.InspectAndCommit(ctx, conn, c.name, next, a.listEarlierMappings()...); err != nil {
+			return err
+		}
+		planned, err := r.planRecords(ctx, a, nil)
+		if err != nil {
+			return err
+		}
+		for table, next := range planned {
+			if next.Token != a.records[table].getToken() {
+				effects[table] = next.describeLoad()
+			}
+		}
+		unserved := a.listUnservedViews(planned)
+		for _, table := range next.Tables {
+			if table.View != nil && slices.Contains(unserved, table.View.Fingerprint) {
+				effects[table.Name] = "refused until the new mappings of its tables are loaded"
+			}
+		}
+		return nil
+	})
+}
+
+// describeLoad describes a record with a new token.
+func (r *record) describeLoad() string {
+	switch {
+	case r.IsUnmapped:
+		return "removed, with its copied rows"
+	case r.Shape == nil:
+		return "blocked: " + r.Cause
+	case r.Earlier != nil:
+		return "reloaded beside the present mapping, which is served meanwhile"
+	case r.IsStaged:
+		return "reloaded, and outdated meanwhile, because " + r.Cause
+	default:
+		return "loaded, and refused with its views meanwhile, because " + r.Cause
+	}
+}

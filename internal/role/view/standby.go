@@ -1,0 +1,153 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/config"
+)
+
+// A standby worker builds a definition that the configuration does not have. Before a change it builds the next one,
+// which then takes over without a backfill. Afterwards it keeps the previous one for caches that lack the new settings.
+
+const (
+	// preparationLease keeps a next definition after the last PrepareViews, and retirementDelay a previous one.
+	preparationLease = 30 * time.Second
+	retirementDelay  = 5 * time.Second
+	// standbyCheckInterval is the precision of both.
+	standbyCheckInterval = time.Second
+	// maxStandbyLag is by how much a prepared view may be older than the one that it replaces.
+	maxStandbyLag = 250 * time.Millisecond
+)
+
+var errOversized = errors.New("the view does not fit in builder.max_memory beside the present views")
+
+// preparation asks Run for standby workers, and receives them in started.
+type preparation struct {
+	next    *config.Config
+	started chan []*worker
+}
+
+// PrepareViews builds each view of next that replaces a present one, for preparationLease. It returns the names of
+// those that are not current yet, and of those that do not fit.
+func (b *Builder) PrepareViews(ctx context.Context, next *config.Config) (building, oversized []string, _ error) {
+	request := preparation{next: next, started: make(chan []*worker, 1)}
+	select {
+	case b.preparations <- request:
+	case <-ctx.Done():
+		return nil, nil, ctx.Err()
+	}
+	for _, w := range <-request.started {
+		name, presentAge := w.dataset.view.Name, time.Duration(0)
+		if present := b.getWorkers()[name]; present != nil {
+			presentAge = present.computeAge()
+		}
+		// A builder that cannot serve the present view has nothing to keep.
+		if w.refusal != nil {
+			oversized = append(oversized, name)
+		} else if presentAge <= w.getBudget() && w.computeAge() > presentAge+maxStandbyLag {
+			building = append(building, name)
+		}
+	}
+	return building, oversized, nil
+}
+
+func (w *worker) computeAge() time.Duration {
+	return w.dataset.tracker.Load().ComputeAge(w.builder.env.Clock.Now())
+}
+
+func (b *Builder) getStandbyWorkers() []*worker {
+	if workers := b.standbyWorkers.Load(); workers != nil {
+		return *workers
+	}
+	return nil
+}
+
+// listAllWorkers includes the standby ones.
+func (b *Builder) listAllWorkers() []*worker {
+	workers := slices.Collect(maps.Values(b.getWorkers()))
+	for _, w := range b.getStandbyWorkers() {
+		if !slices.Contains(workers, w) {
+			workers = append(workers, w)
+		}
+	}
+	return workers
+}
+
+// findStandbyWorker returns nil if there is none with identity.
+func (b *Builder) findStandbyWorker(identity string) *worker {
+	for _, w := range b.getStandbyWorkers() {
+		if w.getIdentity() == identity {
+			return w
+		}
+	}
+	return nil
+}
+
+func (b *Builder) addStandbyWorker(w *worker) {
+	b.standbyWorkers.Store(new(append(slices.Clone(b.getStandbyWorkers()), w)))
+}
+
+// startStandbyWorkers returns the workers for the views of next that replace a present one.
+func (b *Builder) startStandbyWorkers(ctx context.Context, fail func(error), next *config.Config) (workers []*worker) {
+	configuration, slots := b.env.Config.Load(), b.env.FindSelf(b.env.Topology.Load()).Slots
+	for _, table := range next.Tables {
+		if !isBuilt(table) || !configuration.IsReplacedBy(table.View) {
+			continue
+		}
+		identity := formatIdentity(table.View, slots)
+		// The configuration can have changed since the last reconcileWorkers.
+		if present := b.getWorkers()[table.Name]; present != nil && present.getIdentity() == identity {
+			continue
+		}
+		w := b.findStandbyWorker(identity)
+		if w == nil {
+			w = b.newWorker(table, slots)
+			b.addStandbyWorker(w)
+			w.start(ctx, fail)
+		}
+		w.standbyUntil, workers = time.Now().Add(preparationLease), append(workers, w)
+	}
+	return workers
+}
+
+// removeStandbyWorkers removes those that are in retained. It stops those that have expired, are evicted, or would
+// share their state on disk with a new worker for one of identities.
+func (b *Builder) removeStandbyWorkers(retained map[string]*worker, identities []string, evicted *worker) {
+	var kept, ended []*worker
+	for _, w := range b.getStandbyWorkers() {
+		switch view := w.dataset.view; {
+		case retained[view.Name] == w:
+		case time.Now().After(w.standbyUntil) || slices.Contains(identities, w.getIdentity()):
+			ended = append(ended, w)
+		case w == evicted:
+			oversized := b.newWorker(&config.Table{Name: view.Name, View: view, Path: w.path.Load()}, w.dataset.slots)
+			oversized.refusal, oversized.standbyUntil, oversized.cancel = errOversized, w.standbyUntil, func() {}
+			kept, ended = append(kept, oversized), append(ended, w)
+		default:
+			kept = append(kept, w)
+		}
+	}
+	b.standbyWorkers.Store(&kept)
+	for _, w := range ended {
+		w.stop()
+	}
+}
+
+// findStandbyDataset returns nil unless a standby worker has the definition with fingerprint. Reads check the statuses
+// of the base tables that the node's configuration names, so those must be the same.
+func (b *Builder) findStandbyDataset(name []byte, fingerprint string) *dataset {
+	for _, w := range b.getStandbyWorkers() {
+		if view := w.dataset.view; view.Name == string(name) && view.Fingerprint == fingerprint && w.refusal == nil {
+			configuration := b.env.Config.Load()
+			table := configuration.FindTable(name)
+			if table != nil && (configuration.Postgres == nil || slices.Equal(table.BaseTables, view.BaseTables)) {
+				return w.dataset
+			}
+		}
+	}
+	return nil
+}
