@@ -72,7 +72,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	}
 	if c.JSON {
 		err = printJSON(map[string]any{"findings": append([]diagnosis.Finding{}, fleet.Findings...), "paths": fleet.Paths, "rates": fleet.Rates,
-			"missing_members": fleet.ListMissingMembers(), "nodes": statuses})
+			"missing_members": fleet.ListMissingMembers(), "warnings": fleet.ListWarnings(), "nodes": statuses})
 	} else {
 		err = printFleet(os.Stdout, fleet, statuses, c.All, c.Node)
 	}
@@ -129,6 +129,9 @@ func printFleet(output io.Writer, fleet *diagnosis.Fleet, statuses []node.Status
 		readyCount, len(statuses), cmp.Or(fleet.DescribeLeader(), "none"), fleet.Rates.Escalations, fleet.Config.Escalation.MaxRate, fleet.Rates.RefusedKeys)
 	for _, member := range fleet.ListMissingMembers() {
 		table.printLine("Note: %s", member)
+	}
+	for _, warning := range fleet.ListWarnings() {
+		table.printLine("Warning: %s", warning)
 	}
 	table.printFindings(fleet.Findings)
 	return table.Flush()

@@ -74,6 +74,8 @@ type Report struct {
 	OptionalMembers map[string]map[string]bool `json:"optional_members"`
 	// TableProblems are a PostgreSQL connector's.
 	TableProblems []TableProblem `json:"table_problems"`
+	// Warnings are a connector's, about the settings of its server.
+	Warnings []string `json:"warnings"`
 }
 
 // viewOutOfMemory is the View.State of a view that its builder has dropped.
@@ -235,4 +237,14 @@ func findOldestAge(nodes []*Node) Age {
 		return UnknownAge
 	}
 	return slices.MaxFunc(nodes, func(a, b *Node) int { return cmp.Compare(a.GetAge(), b.GetAge()) }).GetAge()
+}
+
+// ListWarnings returns the distinct Report.Warnings of all nodes.
+func (f *Fleet) ListWarnings() []string {
+	warnings := []string{}
+	for _, node := range f.Nodes {
+		warnings = append(warnings, node.Warnings...)
+	}
+	slices.Sort(warnings)
+	return slices.Compact(warnings)
 }

@@ -81,9 +81,7 @@ func checkAddress(ctx context.Context, host *pgx.ConnConfig, name string, cfg *c
 		return nil, nil, err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	var batch pgx.Batch
-	queueSessionCheck(&batch, conn)
-	if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
+	if err := probeSessionMode(ctx, conn, host); err != nil {
 		return nil, nil, err
 	}
 	server, err := catalog.ReadServer(ctx, conn, name, FormatSlotPrefix(cfg.Postgres.Name))
@@ -115,7 +113,11 @@ func checkPrimary(ctx context.Context, conn *pgx.Conn, host *pgx.ConnConfig, ser
 	findings := slices.Concat(nameFindings, limitFindings, stateFindings)
 	stream, err := ConnectForReplication(ctx, host)
 	if err == nil {
-		return append(findings, inspected.Findings...), stream.Close(ctx)
+		if err = stream.Close(ctx); !catalog.HasError(inspected.Findings) {
+			// Each probe has its own timeout.
+			findings = append(findings, probeLoads(context.WithoutCancel(ctx), host, cfg.Postgres.Name, inspected)...)
+		}
+		return append(findings, inspected.Findings...), err
 	}
 	finding := catalog.Finding{Problem: "a replication connection fails: " + err.Error()}
 	if hasErrorCode(err, codeInsufficientPrivilege) {

@@ -224,6 +224,9 @@ func (s *session) checkDatabase(ctx context.Context) (err error) {
 	if err := s.catalog.GetError(); err != nil {
 		return err
 	}
+	if err := s.readWarnings(ctx, &pgx.Batch{}); err != nil {
+		return err
+	}
 	s.contactedAt = s.env.Clock.Now()
 	// The node needs the cluster ID of the state table to ask the other nodes for their settings.
 	if err := s.readState(ctx); err != nil {

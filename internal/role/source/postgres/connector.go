@@ -66,6 +66,8 @@ type Connector struct {
 	failedRows failedRows
 	// viewCheck is that of the last inspection whose records are committed.
 	viewCheck *watch.Value[*catalog.ViewCheck]
+	// warnings are from the last primary that has answered. They outlast a session, since their cause can end it.
+	warnings atomic.Pointer[catalog.ServerWarnings]
 	// loadDelayCauses describes, by load ID, what keeps this connector's load of a table from ending.
 	loadDelayCauses sync.Map
 	// invalidation is a reason for a new snapshot that the next session must record in the database.

@@ -107,21 +107,32 @@ func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
 	}
 }
 
-// measureSlots reports the slots of all connectors, because one that is down cannot report its own.
+// measureSlots reports the slots of all connectors, because one that is down cannot report its own, and sets s.warnings.
 func (s *session) measureSlots(ctx context.Context) error {
-	s.controlMutex.Lock()
-	defer s.controlMutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	rows, _ := s.control.Query(ctx, "SELECT slot_name::text, coalesce(pg_current_wal_lsn() - restart_lsn, 0)::float8 FROM pg_replication_slots WHERE starts_with(slot_name, $1)",
-		FormatSlotPrefix(s.name))
-	slots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
-		Name          string
-		RetainedBytes float64
-	}])
-	s.metrics.retainedBytes.Reset()
-	for _, slot := range slots {
-		s.metrics.retainedBytes.WithLabelValues(slot.Name).Set(max(0, slot.RetainedBytes))
+	const sql = `SELECT slot_name::text, coalesce(pg_current_wal_lsn() - restart_lsn, 0)::float8
+		FROM pg_replication_slots WHERE starts_with(slot_name, $1)`
+	var batch pgx.Batch
+	batch.Queue(sql, FormatSlotPrefix(s.name)).Query(func(rows pgx.Rows) error {
+		slots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+			Name          string
+			RetainedBytes float64
+		}])
+		s.metrics.retainedBytes.Reset()
+		for _, slot := range slots {
+			s.metrics.retainedBytes.WithLabelValues(slot.Name).Set(max(0, slot.RetainedBytes))
+		}
+		return err
+	})
+	return s.runStatement(ctx, func(ctx context.Context) error { return s.readWarnings(ctx, &batch) })
+}
+
+// readWarnings also sends the earlier statements of batch.
+func (s *session) readWarnings(ctx context.Context, batch *pgx.Batch) error {
+	var warnings catalog.ServerWarnings
+	catalog.QueueWarnings(batch, s.warnings.Load(), &warnings)
+	err := s.control.SendBatch(ctx, batch).Close()
+	if err == nil {
+		s.warnings.Store(&warnings)
 	}
 	return err
 }

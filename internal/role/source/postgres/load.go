@@ -174,7 +174,7 @@ func (s *session) readTables(ctx context.Context, records map[string]*record, so
 			if name == catalog.SystemTable {
 				return catalog.Reader{}, nil
 			}
-			return s.findReaderRole(table.Shape, func(sql string, arguments []any, result any) error {
+			return findReaderRole(s.name, table.Shape, func(sql string, arguments []any, result any) error {
 				return s.query(ctx, sql, arguments, result)
 			})
 		}

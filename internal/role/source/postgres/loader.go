@@ -142,7 +142,9 @@ func (l *loader) run(ctx context.Context) (err error) {
 	if err := l.catchUp(ctx); err != nil || l.table == nil {
 		return err
 	}
-	if !l.table.isLoading() {
+	if !l.table.isLoading() && l.table.Shape == nil {
+		return nil
+	} else if !l.table.isLoading() {
 		if err = l.repairRows(ctx); l.table.needsCleanup() && (err == nil || isStatementError(err)) {
 			err = cmp.Or(l.cleanUpRows(ctx), err)
 		}

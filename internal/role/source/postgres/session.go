@@ -181,7 +181,8 @@ func (s *session) commitWithQuorum(ctx context.Context, batch *pgx.Batch) error 
 		return err
 	})
 	if pgconn.Timeout(err) && ctx.Err() == nil {
-		return fmt.Errorf("a heartbeat was not acknowledged within %v; the server or its synchronous standbys are unreachable", queryTimeout)
+		return fmt.Errorf("a heartbeat was not acknowledged within %v; the server or its synchronous standbys are "+
+			"unreachable, under synchronous_standby_names=%q", queryTimeout, s.catalog.StandbyNames)
 	}
 	return err
 }

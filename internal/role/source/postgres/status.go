@@ -124,12 +124,15 @@ func (c *Connector) GetWaitingFor() string {
 // GetDetails returns the fields of the status document that describe the connection.
 func (c *Connector) GetDetails() map[string]any {
 	problems := slices.DeleteFunc(c.listTableStatuses(), func(status tableStatus) bool { return status.Cause == "" })
-	s := c.streaming.Load()
-	if s == nil {
-		return map[string]any{"database": "postgres", "table_problems": problems, "waiting_for": *c.activity.Load()}
+	details := map[string]any{"database": "postgres", "table_problems": problems}
+	if warnings := c.warnings.Load(); warnings != nil {
+		details["warnings"] = warnings.Texts
 	}
-	return map[string]any{
-		"database": "postgres", "primary": FormatAddress(s.host), "timeline": s.timeline, "slot": s.slot,
-		"index_offset": s.offset, "synchronous_standby_names": s.catalog.StandbyNames, "table_problems": problems,
+	if s := c.streaming.Load(); s == nil {
+		details["waiting_for"] = *c.activity.Load()
+	} else {
+		details["primary"], details["timeline"], details["slot"] = FormatAddress(s.host), s.timeline, s.slot
+		details["index_offset"], details["synchronous_standby_names"] = s.offset, s.catalog.StandbyNames
 	}
+	return details
 }

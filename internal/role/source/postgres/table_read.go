@@ -145,11 +145,13 @@ func (r *tableReader) visitRows(result *pgconn.ResultReader, visit rowVisitor) (
 }
 
 // findReaderRole takes a function that runs a query outside of any earlier snapshot, which could show a former owner.
-func (s *session) findReaderRole(shape *catalog.Shape, query func(sql string, arguments []any, result any) error) (role catalog.Reader, _ error) {
-	if err := query(catalog.ReaderSQL, []any{shape.OID, s.name}, &role); err != nil {
+func findReaderRole(
+	name string, shape *catalog.Shape, query func(sql string, arguments []any, result any) error,
+) (role catalog.Reader, _ error) {
+	if err := query(catalog.ReaderSQL, []any{shape.OID, name}, &role); err != nil {
 		return role, err
 	}
-	if problem := role.DescribeProblem(s.name, shape.From); problem != "" {
+	if problem := role.DescribeProblem(name, shape.From); problem != "" {
 		return role, fmt.Errorf("%w: %w", errUnreadable, catalog.JoinProblems([]catalog.Finding{{Problem: problem}}))
 	}
 	return role, nil
@@ -268,23 +270,30 @@ func (l *loader) waitForWriters(ctx context.Context) error {
 	}
 }
 
-// runReader sets tableLockTimeout only for read. The loader's writes may have to wait for a standby.
+func (l *loader) runReader(ctx context.Context, read func(*tableReader) error) error {
+	return runTableReader(ctx, l.conn, l.encoding, l.name, l.table.Shape, read)
+}
+
+// runTableReader sets tableLockTimeout only for read. The loader's writes may have to wait for a standby.
 // The planner calls the functions in a table's indexes, which its owner defines. They must not write,
 // or leave settings or prepared statements to the loader's writes.
-func (l *loader) runReader(ctx context.Context, read func(*tableReader) error) error {
-	if _, err := l.conn.Exec(ctx, "BEGIN; SET lock_timeout = '"+tableLockTimeout+"'; COMMIT; BEGIN READ ONLY"); err != nil {
+func runTableReader(
+	ctx context.Context, conn *pgx.Conn, encoding textEncoding, name string, shape *catalog.Shape,
+	read func(*tableReader) error,
+) error {
+	if _, err := conn.Exec(ctx, "BEGIN; SET lock_timeout = '"+tableLockTimeout+"'; COMMIT; BEGIN READ ONLY"); err != nil {
 		return err
 	}
 	findRole := func(ctx context.Context) (catalog.Reader, error) {
-		return l.findReaderRole(l.table.Shape, func(sql string, arguments []any, result any) error {
-			return l.conn.QueryRow(ctx, sql, append([]any{pgx.QueryExecModeExec}, arguments...)...).Scan(result)
+		return findReaderRole(name, shape, func(sql string, arguments []any, result any) error {
+			return conn.QueryRow(ctx, sql, append([]any{pgx.QueryExecModeExec}, arguments...)...).Scan(result)
 		})
 	}
-	readErr := read(&tableReader{conn: l.conn.PgConn(), encoding: l.encoding, shape: l.table.Shape, findRole: findRole})
-	if _, err := l.conn.Exec(ctx, "ROLLBACK; SET lock_timeout = 0"); err != nil {
+	readErr := read(&tableReader{conn: conn.PgConn(), encoding: encoding, shape: shape, findRole: findRole})
+	if _, err := conn.Exec(ctx, "ROLLBACK; SET lock_timeout = 0"); err != nil {
 		return cmp.Or(readErr, err)
 	}
-	return cmp.Or(l.conn.DeallocateAll(ctx), readErr)
+	return cmp.Or(conn.DeallocateAll(ctx), readErr)
 }
 
 // readKeys is readRows for the rows of keys. It searches the unique index, since other key columns may have no equality

@@ -49,6 +49,8 @@ type Finding struct {
 	IsPrerequisite bool
 	// IsWarning says that the connector runs regardless.
 	IsWarning bool
+	// isTolerated says so too, of an error that a setup must repair, but that threatens no answer.
+	isTolerated bool
 	// ConcernsFailover says that the problem has no effect until a standby is promoted.
 	ConcernsFailover bool
 	// Table is the table that the problem concerns, or "" if it concerns all.
@@ -199,7 +201,8 @@ func (c *Catalog) addError(sql, format string, arguments ...any) {
 
 // GetError returns the findings that keep the connector from streaming any table, or nil.
 func (c *Catalog) GetError() error {
-	return JoinProblems(slices.DeleteFunc(slices.Clone(c.Findings), func(finding Finding) bool { return finding.Table != "" }))
+	return JoinProblems(slices.DeleteFunc(slices.Clone(c.Findings),
+		func(finding Finding) bool { return finding.Table != "" || finding.isTolerated }))
 }
 
 // JoinProblems returns the findings that are no warnings as one error, or nil.

@@ -26,6 +26,7 @@ const (
 var requiredFunctions = []string{
 	"pg_logical_emit_message", "pg_terminate_backend", "pg_drop_replication_slot", "pg_get_replication_slots", "pg_stat_get_activity", "pg_lock_status",
 	"pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared", "pg_advisory_unlock",
+	"pg_current_wal_flush_lsn",
 	"pg_current_wal_lsn", "pg_current_wal_insert_lsn", "pg_postmaster_start_time", "pg_relation_size", "pg_relation_filenode",
 	"pg_xact_status", "pg_control_system", "pg_control_checkpoint", "pg_control_recovery", "pg_walfile_name", "pg_last_xact_replay_timestamp",
 	"pg_stat_get_xact_tuples_returned",
@@ -64,12 +65,12 @@ func (c *Catalog) checkSettings(row pgx.Row) error {
 		c.addFinding(newSettingFinding("wal_level", "logical", "wal_level="+walLevel+", expected logical; the change needs a restart"))
 	}
 	if keepSize == "-1" && len(otherSlots) > 0 {
-		c.addError("", "max_slot_wal_keep_size=-1, so a stopped connector would retain WAL without limit; set a limit that the slots %s, which it can invalidate too, stay within",
-			strings.Join(otherSlots, ", "))
+		c.addFinding(Finding{isTolerated: true, Problem: fmt.Sprintf(
+			"%s; set a limit that the slots %s, which it can invalidate too, stay within",
+			unlimitedWALProblem, strings.Join(otherSlots, ", "))})
 	} else if keepSize == "-1" {
-		finding := newSettingFinding("max_slot_wal_keep_size", "'16GB'",
-			"max_slot_wal_keep_size=-1, so a stopped connector would retain WAL without limit")
-		finding.SQL += reloadSQL
+		finding := newSettingFinding("max_slot_wal_keep_size", "'16GB'", unlimitedWALProblem)
+		finding.SQL, finding.isTolerated = finding.SQL+reloadSQL, true
 		c.addFinding(finding)
 	}
 	if fsync != "on" {
