@@ -83,7 +83,7 @@ func TestAddedColumnNeedsNoLoad(t *testing.T) {
 				"text", "integer NOT NULL DEFAULT 7", `varchar(9) DEFAULT '"a":{,'`, "text DEFAULT ''",
 				"numeric DEFAULT 'NaN'",
 				"timestamptz DEFAULT now()", "text[] DEFAULT '{a,NULL,\"b c\"}'", `jsonb DEFAULT '{"c8": 1}'`,
-				"boolean DEFAULT true",
+				"boolean DEFAULT true", "box DEFAULT '(1,2),(0,0)'",
 			} {
 				// The transaction's own rows have other values than the default.
 				f.server.Execute(fmt.Sprintf(`ALTER TABLE prices ADD c%[1]d %[2]s;

@@ -79,7 +79,10 @@ func FormatMissingMember(column *Column, missingValues []byte) (string, error) {
 		array, err := parseArray(missingValues)
 		if err != nil {
 			return "", err
-		} else if len(array.Elements) == 1 && array.Elements[0].Valid {
+		} else if len(array.Elements) != 1 {
+			// The type has another delimiter, so the commas of its only element have needed no quotes.
+			text = missingValues[1 : len(missingValues)-1]
+		} else if array.Elements[0].Valid {
 			text = append([]byte{}, array.Elements[0].String...)
 		}
 	}
