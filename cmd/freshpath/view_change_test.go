@@ -72,7 +72,8 @@ func TestChangedViewIsBuiltBesideThePresentOne(t *testing.T) {
 			store := i % storeCount
 			_, err := session.Commit(t.Context(), setUnits(store, 0, 1+i), setUnits(store, 1, 1-i))
 			result, readErr := session.Get(t.Context(), "total:"+strconv.Itoa(store))
-			if !assert.NoError(t, err) || !assert.NoError(t, readErr) || !assert.Contains(t, expected, string(result.Value)) {
+			if !assert.NoError(t, err) || !assert.NoError(t, readErr) ||
+				!assert.Contains(t, expected, string(result.Value)) {
 				return
 			} else if string(result.Value) != expected[0] {
 				expected = expected[1:]

@@ -124,26 +124,19 @@ func (b *Builder) reconcileWorkers(ctx context.Context, fail func(error), evicte
 			continue
 		}
 		identities = append(identities, formatIdentity(table.View, slots))
-		w := b.findStandbyWorker(formatIdentity(table.View, slots))
-		if w == nil || w == evicted.worker || w.refusal != nil {
-			continue
+		if w := b.promoteStandbyWorker(table, slots, evicted.worker); w != nil {
+			retained[table.Name] = w
 		}
-		if replaced := previous[table.Name]; replaced != nil && replaced != evicted.worker && replaced.refusal == nil {
-			replaced.standbyUntil = time.Now().Add(retirementDelay)
-			b.addStandbyWorker(replaced)
-		}
-		w.path.Store(table.Path)
-		retained[table.Name] = w
 	}
 	if previous != nil {
 		b.workers.Store(&retained)
 	}
 	b.removeStandbyWorkers(retained, identities, evicted.worker)
 	for name, w := range previous {
-		if retained[name] != w {
-			if w.dataset.metrics.unregisterAll(); !slices.Contains(b.getStandbyWorkers(), w) {
-				w.stop()
-			}
+		if slices.Contains(b.getStandbyWorkers(), w) {
+			w.dataset.metrics.unregisterAll()
+		} else if retained[name] != w {
+			w.stop()
 		}
 		if w == evicted.worker {
 			w.removeState()

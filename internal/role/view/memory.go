@@ -44,7 +44,8 @@ func (b *Builder) exceedsMemoryLimit() bool { return b.computeFreeBytes() < 0 }
 // computeRecentLimit divides the free memory among the tails and the unlogged changes of all views. Both can be
 // dropped, so they never cost a view its rows.
 func (b *Builder) computeRecentLimit() int {
-	return int(min(max(b.computeFreeBytes()/int64(2*max(1, len(b.getWorkers())+len(b.getStandbyWorkers()))), minRecentBytes), maxRecentBytes))
+	viewCount := max(1, len(b.getWorkers())+len(b.getStandbyWorkers()))
+	return int(min(max(b.computeFreeBytes()/int64(2*viewCount), minRecentBytes), maxRecentBytes))
 }
 
 // eviction asks Run to drop the state of a view.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
 // A standby worker builds a definition that the configuration does not have. Before a change it builds the next one,
@@ -112,6 +113,20 @@ func (b *Builder) startStandbyWorkers(ctx context.Context, fail func(error), nex
 		w.standbyUntil, workers = time.Now().Add(preparationLease), append(workers, w)
 	}
 	return workers
+}
+
+// promoteStandbyWorker returns the standby worker for table, or nil. The worker that it replaces becomes one.
+func (b *Builder) promoteStandbyWorker(table *config.Table, slots keyspace.SlotRange, evicted *worker) *worker {
+	w := b.findStandbyWorker(formatIdentity(table.View, slots))
+	if w == nil || w == evicted || w.refusal != nil {
+		return nil
+	}
+	if replaced := b.getWorkers()[table.Name]; replaced != nil && replaced != evicted && replaced.refusal == nil {
+		replaced.standbyUntil = time.Now().Add(retirementDelay)
+		b.addStandbyWorker(replaced)
+	}
+	w.path.Store(table.Path)
+	return w
 }
 
 // removeStandbyWorkers removes those that are in retained. It stops those that have expired, are evicted, or would

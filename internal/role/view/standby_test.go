@@ -70,7 +70,8 @@ views:
 		a := c.startBuilder("a", nil)
 		for range 140 {
 			c.commitTransaction(func(index freshness.CommitIndex) change.Batch {
-				return change.Batch(nil).AppendSet(index, fmt.Appendf(nil, "blob:%d", index), []byte(strings.Repeat("1", 32<<10)))
+				value := []byte(strings.Repeat("1", 32<<10))
+				return change.Batch(nil).AppendSet(index, fmt.Appendf(nil, "blob:%d", index), value)
 			})
 			time.Sleep(commitInterval)
 		}

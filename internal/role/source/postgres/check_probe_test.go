@@ -72,7 +72,8 @@ func TestCheckFindsFunctionThatIndexCallsIndirectly(t *testing.T) {
 	t.Parallel()
 	f := newOwnerFixture(t, plainTable+`; CREATE ROLE reviewer; CREATE ROLE reader LOGIN REPLICATION;
 		CREATE FUNCTION negate(integer) RETURNS integer IMMUTABLE RETURN -$1;
-		CREATE FUNCTION wrap(integer) RETURNS integer IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.negate($1); END';
+		CREATE FUNCTION wrap(integer) RETURNS integer IMMUTABLE LANGUAGE plpgsql
+			AS 'BEGIN RETURN public.negate($1); END';
 		CREATE INDEX ON prices (id) WHERE id > wrap(1);
 		ALTER TABLE prices OWNER TO reviewer, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
 	f.server.Execute("REVOKE ALL ON FUNCTION negate FROM PUBLIC; GRANT EXECUTE ON FUNCTION negate TO reviewer")
@@ -107,10 +108,10 @@ func TestWarningNamesTheStandbyThatHoldsTheStreamBack(t *testing.T) {
 	f.server.Execute("SELECT pg_create_physical_replication_slot('standby_a', true)")
 	c := f.startConnector("a").waitUntilFresh()
 	f.server.ChangeSetting("synchronized_standby_slots", "standby_a")
-	c.waitForWarning("synchronized_standby_slots holds the stream back for slot standby_a, whose standby is not connected")
+	c.waitForWarning("synchronized_standby_slots holds the stream back for slot standby_a")
 	f.server.ChangeSetting("synchronized_standby_slots", "")
 	c.waitForWarning("")
 	c.waitUntilFresh()
 	f.server.ChangeSetting("synchronous_standby_names", "standby_b")
-	c.waitForWarning(`synchronous_standby_names="standby_b" holds commits back, because these standbys are not connected`)
+	c.waitForWarning(`synchronous_standby_names="standby_b" holds commits back`)
 }

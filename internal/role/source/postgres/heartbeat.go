@@ -107,7 +107,8 @@ func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
 	}
 }
 
-// measureSlots reports the slots of all connectors, because one that is down cannot report its own, and sets s.warnings.
+// measureSlots reports the slots of all connectors, because one that is down cannot report its own. It also
+// sets s.warnings.
 func (s *session) measureSlots(ctx context.Context) error {
 	const sql = `SELECT slot_name::text, coalesce(pg_current_wal_lsn() - restart_lsn, 0)::float8
 		FROM pg_replication_slots WHERE starts_with(slot_name, $1)`

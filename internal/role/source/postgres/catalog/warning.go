@@ -17,7 +17,8 @@ const warningsSQL = `SELECT pg_current_wal_flush_lsn()::text, current_setting('m
 	ARRAY(SELECT format('synchronized_standby_slots holds the stream back for slot %s, %s; start that standby, or '
 			'remove the slot from the setting, which connectors do not need', listed,
 			CASE WHEN slot_name IS NULL THEN 'which does not exist' WHEN NOT active THEN 'whose standby is not connected'
-				ELSE format('whose standby %s lags', (SELECT application_name FROM pg_stat_replication WHERE pid = active_pid))
+				ELSE format('whose standby %s lags',
+					(SELECT application_name FROM pg_stat_replication WHERE pid = active_pid))
 			END)
 		FROM regexp_split_to_table(lower(current_setting('synchronized_standby_slots')), '[\s,"]+') AS listed
 		LEFT JOIN pg_replication_slots ON slot_name = listed
@@ -45,7 +46,8 @@ func QueueWarnings(batch *pgx.Batch, previous, next *ServerWarnings) {
 		}
 		requiredCount, names := parseStandbyNames(standbyNames)
 		absentNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-			return slices.ContainsFunc(connectedNames, func(connected string) bool { return isStandbyName(name, connected) })
+			return slices.ContainsFunc(connectedNames,
+				func(connected string) bool { return isStandbyName(name, connected) })
 		})
 		if len(names)-len(absentNames) < requiredCount {
 			next.Texts = append(next.Texts, fmt.Sprintf(
