@@ -37,7 +37,7 @@ The kernel here has no TLS module.
 **Loops.** The [earlier loops](event-loop.md) were always one for each processor, served only the Redis protocol, and were judged saturated. These run the callback of
 `RawConn.Read`, so the protocols have one path with or without them. They use one loop until it is 75% busy, because a second one costs the wakeup that the loop saves. A socket has to leave the
 runtime's poller, which would otherwise get each event too, so it is duplicated, and needs a `net.Conn` of its own. That is the cost that removed the earlier loops.
-A slow callback still delays the other connections of its loop once, before its connection moves to its goroutine.
+A slow callback still delays the other connections of its loop once, before its connection moves to its goroutine. The only busy connection stays ([mix-goodput.md](mix-goodput.md)).
 
 ## The Redis protocol
 Two server cores, 64 closed-loop connections from two generators in C, 200,000 keys of 100 B. Thousand requests/s, the median and quartiles of 15 alternating runs of 0.25 s:

@@ -56,7 +56,7 @@ func (l *link) sendAttempts(attempts []attempt, now clock.Time) {
 	}
 	l.sentAt = max(l.sentAt+1, now)
 	backlogBytes := l.conn.GetBacklogBytes()
-	if err := l.conn.Send(kindAttempts, func(buffer []byte) []byte {
+	if err := l.conn.SendInline(kindAttempts, func(buffer []byte) []byte {
 		buffer = appendAttemptsHeader(buffer, l.sentAt, l.probe)
 		for _, next := range attempts {
 			if now >= next.deadline || backlogBytes >= maxBacklogBytes {

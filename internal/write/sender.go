@@ -131,7 +131,10 @@ func (f *Forwarder) sendBatches(now clock.Time) {
 	clear(f.attempts)
 	f.attempts = f.attempts[:0]
 	if pause := max(granted.groupingDelay, time.Duration(granted.sessionCount)*batchIntervalPerSession); pause >= minGroupingDelay {
-		f.nextSendAt = now.Add(pause)
+		// The next submission would otherwise move the timer, which wakes a thread.
+		if f.nextSendAt = now.Add(pause); f.lanes[laneInteractive].meanCount > 1 {
+			f.scheduleStep(f.nextSendAt, now)
+		}
 	}
 }
 

@@ -217,25 +217,36 @@ func (c *conn) Write(data []byte) (writtenBytes int, err error) {
 	if c.unsentBytes.Load() == 0 && c.outbound.isHealthy() {
 		return c.Conn.Write(data)
 	}
-	c.startSender()
 	for writtenBytes < len(data) {
 		if !c.outbound.waitForSpace(c.userContext.Done()) {
 			return writtenBytes, net.ErrClosed
 		}
-		part := data[writtenBytes:min(len(data), writtenBytes+minWindowBytes)]
-		c.unsentBytes.Add(int64(len(part)))
-		c.outbound.push(part, nil)
-		writtenBytes += len(part)
+		writtenBytes += c.queueOutput(data[writtenBytes:])
 	}
 	return writtenBytes, nil
 }
 
 // TryWrite implements wire.TryWriter.
 func (c *conn) TryWrite(data []byte) (int, error) {
-	if c.userContext.Err() != nil || c.unsentBytes.Load() > 0 || !c.outbound.isHealthy() {
+	switch {
+	case c.userContext.Err() != nil:
+		return 0, nil
+	case c.unsentBytes.Load() == 0 && c.outbound.isHealthy():
+		return wire.TryWrite(c.Conn, data)
+	}
+	if link, _ := c.outbound.watchLink(); !c.outbound.hasSpace(link.Delay) {
 		return 0, nil
 	}
-	return wire.TryWrite(c.Conn, data)
+	return c.queueOutput(data), nil
+}
+
+// queueOutput takes up to minWindowBytes of data.
+func (c *conn) queueOutput(data []byte) (byteCount int) {
+	c.startSender()
+	data = data[:min(len(data), minWindowBytes)]
+	c.unsentBytes.Add(int64(len(data)))
+	c.outbound.push(data, nil)
+	return len(data)
 }
 
 func (c *conn) startSender() { c.senderOnce.Do(func() { go c.send() }) }

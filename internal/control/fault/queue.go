@@ -86,15 +86,18 @@ func notify(signal chan struct{}) {
 	}
 }
 
+func (q *delayQueue) hasSpace(delay Delay) bool {
+	windowBytes := min(max((delay.Duration+delay.Jitter).Seconds()*bytesPerSecond, minWindowBytes), maxWindowBytes)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.buffer.Len() < int(windowBytes)
+}
+
 // waitForSpace blocks while the window is full. It reports false if cancel is closed first.
 func (q *delayQueue) waitForSpace(cancel <-chan struct{}) bool {
 	for {
 		current, replaced := q.watchLink()
-		windowBytes := min(max((current.Duration+current.Jitter).Seconds()*bytesPerSecond, minWindowBytes), maxWindowBytes)
-		q.mutex.Lock()
-		hasSpace := q.buffer.Len() < int(windowBytes)
-		q.mutex.Unlock()
-		if hasSpace {
+		if q.hasSpace(current.Delay) {
 			return true
 		}
 		select {

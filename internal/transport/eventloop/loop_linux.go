@@ -33,6 +33,17 @@ type loop struct {
 	// busyTime is the duration of its rounds since the last balanceLoops.
 	busyTime atomic.Int64
 	events   [maxRoundEvents]unix.EpollEvent
+	// All input from soleSince on was that of the socket soleID.
+	soleID    uint32
+	soleSince time.Duration
+}
+
+// recordInput returns for how long no other socket than s has had input.
+func (l *loop) recordInput(s *Socket, now time.Duration) time.Duration {
+	if l.soleID != s.id {
+		l.soleID, l.soleSince = s.id, now
+	}
+	return now - l.soleSince
 }
 
 func newLoop() (_ *loop, err error) {

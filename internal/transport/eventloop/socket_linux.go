@@ -23,6 +23,13 @@ const (
 	busyDivisor       = 8
 )
 
+// That costs the wakeup of a thread. So a socket stays on a loop that has had no other input for minSoleDuration, while
+// its callbacks take at most maxSoleInlineDuration (journal/mix-goodput.md).
+const (
+	minSoleDuration       = 20 * time.Millisecond
+	maxSoleInlineDuration = time.Millisecond
+)
+
 // Socket is a TCP connection of a Group. One goroutine at a time may read, and one may write.
 type Socket struct {
 	descriptor int
@@ -33,11 +40,11 @@ type Socket struct {
 
 	mutex sync.Mutex
 	loop  *loop
-	// endedAt is the end of the last callback, which isSlow describes.
-	endedAt          time.Duration
-	isSlow, isClosed bool
-	input, output    direction
-	workingSet       prefetch.Set
+	// endedAt is the end of the last callback, which duration and isSlow describe.
+	endedAt, duration time.Duration
+	isSlow, isClosed  bool
+	input, output     direction
+	workingSet        prefetch.Set
 
 	localAddress, remoteAddress net.Addr
 }
@@ -72,7 +79,8 @@ func (s *Socket) handleEvents(events uint32, l *loop, now time.Duration) time.Du
 	if events&(unix.EPOLLIN|endEvents) == 0 {
 		return now
 	}
-	if !input.isWaiting || s.isSlow {
+	isSole := l.recordInput(s, now) >= minSoleDuration
+	if !input.isWaiting || s.isSlow && (!isSole || s.duration > maxSoleInlineDuration) {
 		input.wakeOwner()
 		return now
 	}
@@ -136,7 +144,7 @@ func (s *Socket) runAttempt(d *direction, attempt func(fd uintptr) (isDone bool)
 func (s *Socket) recordCallback(startedAt, endedAt time.Duration) {
 	duration := endedAt - startedAt
 	s.isSlow = duration > maxInlineDuration || duration > minBusyDuration && busyDivisor*duration > endedAt-s.endedAt
-	s.endedAt = endedAt
+	s.endedAt, s.duration = endedAt, duration
 }
 
 func (s *Socket) release() {

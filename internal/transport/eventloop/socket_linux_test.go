@@ -136,7 +136,7 @@ func TestSlowCallbackMovesToItsGoroutine(t *testing.T) {
 		_ = serveEcho(s, func() {
 			stack := make([]byte, 8<<10)
 			isOnLoop <- strings.Contains(string(stack[:runtime.Stack(stack, false)]), "runRound")
-			time.Sleep(2 * maxInlineDuration)
+			time.Sleep(2 * maxSoleInlineDuration)
 		})
 	}()
 	waitUntilBlocked(t, s, &s.input)

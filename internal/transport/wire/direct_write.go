@@ -21,6 +21,14 @@ func TryWrite(socket io.Writer, data []byte) (int, error) {
 	return 0, nil
 }
 
+// SendInline is Send for a caller that groups its frames itself. It wakes no goroutine if the socket takes the frame.
+func (c *Conn) SendInline(kind Kind, encode Encoder) error {
+	c.mutex.Lock()
+	err := c.appendFrameLocked(kind, noCallID, encode)
+	c.unlockAndTryFlush()
+	return err
+}
+
 // Cork makes the replies that are queued until Uncork share one write call. The caller must not block meanwhile.
 func (c *Conn) Cork() {
 	c.mutex.Lock()
