@@ -52,8 +52,8 @@ func TestReloadLetsNoFunctionOfAnIndexWrite(t *testing.T) {
 func TestReaderStaysReadOnlyAfterItsFirstStatementFails(t *testing.T) {
 	t.Parallel()
 	conn := newFixture(t, plainTable, plainMapping).connect("SELECT")
-	l := &loader{conn: conn, table: &tableState{record: &record{}}}
-	require.NoError(t, l.runReader(t.Context(), func(reader *tableReader) error {
+	var encoding textEncoding
+	require.NoError(t, runTableReader(t.Context(), conn, encoding, "freshpath", nil, func(reader *tableReader) error {
 		require.Error(t, reader.runAndRollBack(t.Context(), func() error { return conn.PgConn().Exec(t.Context(), "SELECT 1 / 0").Close() }))
 		var isReadOnly bool
 		err := conn.QueryRow(t.Context(), "SELECT current_setting('transaction_read_only')::boolean").Scan(&isReadOnly)

@@ -117,7 +117,7 @@ func TestPatchCompletesRowThatWasUpdatedMeanwhile(t *testing.T) {
 func TestIncompleteRowsAreReadTogether(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, `CREATE TABLE prices (store text, id integer, units integer, note text STORAGE EXTERNAL, PRIMARY KEY (store, id));
-		INSERT INTO prices SELECT i % 7, i, 0, repeat('x', 2100) || i FROM generate_series(0, 1000) AS i`, `tables: [{from: prices, key: "price:store:id", columns: [note]}]`)
+		INSERT INTO prices SELECT i % 7, i, 0, repeat('x', 2100) || i FROM generate_series(0, 1000) AS i`, `tables: [{from: prices, key: "price:id:store", columns: [note]}]`)
 	var statementCount atomic.Int64
 	f.configureConnector = func(c *Connector) {
 		interceptWrites(c, func(_ net.Conn, data []byte) {
