@@ -100,16 +100,21 @@ func (r *onlineRun) requireRowsOfSQL() {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
 	session, sql := r.newFlooredSession(), strings.Replace(onlineRowsSQL, "OMITTED", r.omittedColumns, 1)
-	expected := pgtest.Query[map[string]json.RawMessage](r.server, sql)
+	requireValues(r.t, session, pgtest.Query[map[string]json.RawMessage](r.server, sql))
+}
+
+// requireValues compares the first answer of each key with expected, in which null means absent.
+func requireValues(t *testing.T, session *freshpath.Session, expected map[string]json.RawMessage) {
+	t.Helper()
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(expected)), 1000) {
-		poller.WaitUntil(r.t, "the keys from "+keys[0]+" were answered", func() bool {
-			results, err := session.GetMany(r.t.Context(), keys)
-			require.NoError(r.t, err)
+		poller.WaitUntil(t, "the keys from "+keys[0]+" were answered", func() bool {
+			results, err := session.GetMany(t.Context(), keys)
+			require.NoError(t, err)
 			for i, result := range results {
 				if result.Found {
-					require.JSONEq(r.t, string(expected[keys[i]]), string(result.Value), "key=%s", keys[i])
+					require.JSONEq(t, string(expected[keys[i]]), string(result.Value), "key=%s", keys[i])
 				} else if result.Err == nil {
-					require.Equal(r.t, "null", string(expected[keys[i]]), "key=%s", keys[i])
+					require.Equal(t, "null", string(expected[keys[i]]), "key=%s", keys[i])
 				}
 			}
 			return !slices.ContainsFunc(results, func(result freshpath.Result) bool { return result.Err != nil })
