@@ -30,6 +30,9 @@ const (
 	excessInterval       = 150 * time.Millisecond
 	minExcessDivisor     = 32
 	firstLevel, maxLevel = 2, 6
+	// The lowest ranks are not deferred while they are at most maxOrderedPercent of the reads, and so fit in the
+	// capacity at twice that load. Receiving a small read costs most of an answer, which leaves deferred ones little.
+	maxOrderedPercent = 40
 )
 
 // Decision is what becomes of a read.
@@ -75,8 +78,20 @@ type measurement struct {
 	// queuedCount is of those that waited over TargetDelay, and backlogCount of those of a Turn.
 	readCount, queuedCount, backlogCount int
 	// unservedCount is that of the late reads, less the deferred ones that were served.
-	unservedCount int
-	totalDelay    time.Duration
+	unservedCount  int
+	totalDelay     time.Duration
+	rankReadCounts [lookup.ShedRankCount]int
+}
+
+// findFirstDeferredRank returns the lowest rank that, with those below it, exceeds maxOrderedPercent.
+func (m *measurement) findFirstDeferredRank() lookup.ShedRank {
+	readCount := 0
+	for rank, count := range m.rankReadCounts {
+		if readCount += count; 100*readCount > maxOrderedPercent*m.readCount {
+			return lookup.ShedRank(rank)
+		}
+	}
+	return 0
 }
 
 // GetDeferredCount returns the number of deferred reads.
@@ -104,6 +119,10 @@ func (c *Controller) AdmitRead(delay time.Duration, rank lookup.ShedRank, isHedg
 	}
 	decision := c.decideRead(delay, rank)
 	c.recordReads(delay, 1, decision >= DecisionDefer)
+	c.current.rankReadCounts[rank]++
+	if c.level > 0 && rank < c.deferred.firstRank && delay > maxProtectedDelay {
+		c.deferred.pausedUntil = time.Now().Add(MaxOverloadDelay)
+	}
 	c.ranks.current.countRead(c.ranks.rankPolicy, delay, rank, decision)
 	switch decision {
 	case DecisionDefer:
@@ -123,6 +142,8 @@ func (c *Controller) decideRead(delay time.Duration, rank lookup.ShedRank) Decis
 	case c.level == maxLevel || c.isOverloaded && rank != c.ranks.marginalRank:
 		return c.ranks.decideInOverload(delay, rank)
 	case delay <= TargetDelay && !c.deferred.hasRankBelow(rank):
+		return DecisionServe
+	case !c.isOverloaded && rank < c.deferred.firstRank && delay <= maxLowestRankDelay:
 		return DecisionServe
 	case c.deferred.byteCount < maxDeferredBytes:
 		return DecisionDefer
@@ -196,6 +217,7 @@ func (c *Controller) judgeDelay(now time.Time) {
 	default:
 		// A long queue is itself the evidence of one interval.
 		c.level, c.deferred.startedAt = firstLevel+int(min(delay/excessInterval, 1)), now
+		c.deferred.firstRank = m.findFirstDeferredRank()
 	}
 	if c.level > 0 {
 		time.AfterFunc(excessInterval, c.judgeExcess)

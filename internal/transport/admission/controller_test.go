@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 // serviceTime gives the modelled server a capacity of 10,000 reads a second.
 const serviceTime = 100 * time.Microsecond
 
-// modelServer has one core, and receives reads in order of arrival. A refusal costs it nothing.
+// modelServer has one core, and receives reads in order of arrival. A refusal costs it only receiveTime.
 type modelServer struct {
 	controller Controller
 	// core is a lock that guards the other fields. The test holds it, except while it yields to deferred reads.
@@ -22,6 +24,11 @@ type modelServer struct {
 	delays                      []time.Duration
 	replyTimes                  []time.Time
 	refusalCount, deferredCount int
+
+	// The reads have the ranks below rankCount in turn. receiveTime is the part of serviceTime that every read costs.
+	rankCount, receivedCount int
+	receiveTime              time.Duration
+	rankRefusalCounts        [lookup.ShedRankCount]int
 
 	extraServiceTime time.Duration
 	readBytes        int
@@ -37,30 +44,36 @@ func (s *modelServer) receiveRead(arrivedAt time.Time) {
 	if idleTime := time.Until(arrivedAt); idleTime > 0 {
 		s.yieldCore(idleTime)
 	}
-	switch s.controller.AdmitRead(time.Since(arrivedAt), 0, false) {
+	time.Sleep(s.receiveTime)
+	s.receivedCount++
+	rank := lookup.ShedRank(s.receivedCount % max(1, s.rankCount))
+	switch s.controller.AdmitRead(time.Since(arrivedAt), rank, false) {
 	case DecisionServe, DecisionServeHits:
-		s.finishRead(arrivedAt, true)
+		s.finishRead(arrivedAt, rank, true)
 		s.yieldCore(0)
 	case DecisionRefuse:
-		s.finishRead(arrivedAt, false)
+		s.finishRead(arrivedAt, rank, false)
 	case DecisionDefer:
 		s.deferredCount++
-		s.controller.DeferReads(&DeferredReads{ReadCount: 1, ByteCount: s.readBytes, Finish: func(isAdmitted bool) {
+		reads := &DeferredReads{ReadCount: 1, ByteCount: s.readBytes, Rank: rank, Flush: func() {}}
+		reads.Finish = func(isAdmitted bool) {
 			s.core <- struct{}{}
-			s.finishRead(arrivedAt, isAdmitted)
+			s.finishRead(arrivedAt, rank, isAdmitted)
 			s.deferredCount--
 			<-s.core
-		}})
+		}
+		s.controller.DeferReads(reads)
 	}
 }
 
-func (s *modelServer) finishRead(arrivedAt time.Time, isAdmitted bool) {
+func (s *modelServer) finishRead(arrivedAt time.Time, rank lookup.ShedRank, isAdmitted bool) {
 	if !isAdmitted {
 		s.refusalCount++
+		s.rankRefusalCounts[rank]++
 		return
 	}
 	s.delays = append(s.delays, time.Since(arrivedAt))
-	time.Sleep(serviceTime + s.extraServiceTime)
+	time.Sleep(serviceTime - s.receiveTime + s.extraServiceTime)
 	s.replyTimes = append(s.replyTimes, time.Now())
 }
 
@@ -100,6 +113,40 @@ func TestOverloadKeepsGoodputAndShortDelayAndEnds(t *testing.T) {
 			require.Zero(t, s.refusalCount, "a stall after load=%v", load)
 		})
 	}
+}
+
+func TestStartOfOverloadRefusesNoReadOfTheLowestRank(t *testing.T) {
+	for _, receiveTime := range []time.Duration{0, serviceTime / 5, serviceTime / 4, serviceTime * 3 / 10} {
+		runWithServer(t, func(t *testing.T, s *modelServer) {
+			s.rankCount, s.receiveTime = 4, receiveTime
+			s.offerLoad(2, 3*time.Second)
+			require.Positive(t, s.refusalCount, "receive time=%v", receiveTime)
+			require.Zero(t, s.rankRefusalCounts[0], "receive time=%v", receiveTime)
+		})
+	}
+}
+
+func TestRefusalsOfBacklogShareWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchCount, batchReadCount = 5, 100
+		var backlog []*DeferredReads
+		var queuedCount int
+		var writtenCounts []int
+		for range batchCount * batchReadCount {
+			reads := &DeferredReads{deferredAt: time.Now(), Finish: func(bool) { queuedCount++ }}
+			reads.Flush = func() {
+				if queuedCount > 0 {
+					writtenCounts, queuedCount = append(writtenCounts, queuedCount), 0
+				}
+			}
+			backlog = append(backlog, reads)
+			time.Sleep(refusalInterval / batchReadCount)
+		}
+		startedAt := time.Now()
+		refuseBacklog(backlog)
+		require.Equal(t, slices.Repeat([]int{batchReadCount}, batchCount), writtenCounts)
+		require.Equal(t, batchCount*refusalInterval, time.Since(startedAt))
+	})
 }
 
 func TestBacklogOfPauseIsServed(t *testing.T) {
@@ -197,7 +244,9 @@ func TestOrderOfDeferredReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller, finishedNames := Controller{level: firstLevel}, make(chan string)
 		deferRead := func(name string) {
-			controller.DeferReads(&DeferredReads{ReadCount: 1, AreHedges: name == "hedge", Finish: func(bool) { finishedNames <- name }})
+			controller.DeferReads(&DeferredReads{
+				ReadCount: 1, AreHedges: name == "hedge", Finish: func(bool) { finishedNames <- name }, Flush: func() {},
+			})
 			synctest.Wait()
 		}
 		deferRead("in service")

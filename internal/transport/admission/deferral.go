@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"math/bits"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
@@ -17,6 +18,8 @@ const (
 	maxDeferral = (maxLevel - firstLevel) * excessInterval
 	// maxOverloadDeferral replaces it from then on.
 	maxOverloadDeferral = 2 * MaxOverloadDelay
+	// refusalInterval is that between two batches of refuseBacklog.
+	refusalInterval = 20 * time.Millisecond
 )
 
 // DeferredReads are reads that are served or refused together.
@@ -27,6 +30,8 @@ type DeferredReads struct {
 	AreHedges bool
 	// Finish serves or refuses them. It must not wait for a client or an upstream.
 	Finish func(isAdmitted bool)
+	// Flush follows Finish, and sends the replies that are queued on their connection.
+	Flush func()
 
 	deferredAt time.Time
 }
@@ -39,8 +44,12 @@ type deferredQueue struct {
 	usedLists            uint
 	readCount, byteCount int
 	// startedAt is when the level last left zero.
-	startedAt  time.Time
-	isDraining bool
+	startedAt time.Time
+	// Until the node is overloaded, the ranks below firstRank are served in order up to maxLowestRankDelay.
+	firstRank lookup.ShedRank
+	// pausedUntil leaves the processor to the connections while those ranks wait over maxProtectedDelay.
+	pausedUntil time.Time
+	isDraining  bool
 }
 
 func (r *DeferredReads) getListIndex() int {
@@ -86,7 +95,7 @@ func (c *Controller) DeferReads(reads *DeferredReads) {
 // drainDeferredReads takes turns with the connections. If it uses more than the spare capacity, new reads become
 // late and are served first, so old ones get only what is spare. The lowest rank goes first.
 func (c *Controller) drainDeferredReads() {
-	yieldedAt := time.Now()
+	yieldedAt, turnDuration := time.Now(), time.Duration(0)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for q := &c.deferred; q.readCount > 0; c.mutex.Lock() {
@@ -96,16 +105,23 @@ func (c *Controller) drainDeferredReads() {
 		isAdmitted := !c.isOverloaded || isProtected || age < maxOverloadDeferral
 		// The oldest go first if the level has not decided in time, so that none starves.
 		takesNewest := isAdmitted && c.level > 0 && age < maxDeferral+delayInterval
-		if takesNewest {
+		if pause := time.Until(q.pausedUntil); takesNewest && pause > 0 && !c.isOverloaded {
+			c.mutex.Unlock()
+			time.Sleep(pause)
+			continue
+		} else if takesNewest {
 			element = q.groups[bits.TrailingZeros(q.usedLists)].Back()
 		}
 		reads := c.removeReads(element, isAdmitted)
 		c.mutex.Unlock()
 		reads.Finish(isAdmitted)
-		if takesNewest {
+		reads.Flush()
+		if now := time.Now(); takesNewest && now.Sub(yieldedAt) >= turnDuration {
+			// The connections run many reads in one turn, so an equal share is one of time.
 			runtime.Gosched()
 			yieldedAt = time.Now()
-		} else if time.Since(yieldedAt) > TargetDelay {
+			turnDuration = min(yieldedAt.Sub(now), maxSpareDelay)
+		} else if now.Sub(yieldedAt) > TargetDelay {
 			// The connections get just the time to empty their sockets, so that the excess is still measured.
 			time.Sleep(time.Millisecond)
 			yieldedAt = time.Now()
@@ -114,8 +130,8 @@ func (c *Controller) drainDeferredReads() {
 	c.deferred.isDraining = false
 }
 
-// scheduleRefusals makes the lowest rank whose reads have starved the marginal one. It refuses the deferred reads from
-// that rank on, at the rate of their arrival. One burst would delay the answers, here and in the clients.
+// scheduleRefusals makes the lowest rank whose reads have starved the marginal one. It refuses the deferred
+// reads from that rank on.
 func (c *Controller) scheduleRefusals() {
 	q, marginalRank := &c.deferred, c.ranks.findRankBelow(lookup.ShedRankCount)
 	for rank := marginalRank; rank > 0; rank-- {
@@ -124,11 +140,33 @@ func (c *Controller) scheduleRefusals() {
 		}
 	}
 	c.ranks.setMarginalRank(marginalRank)
+	var backlog []*DeferredReads
 	for i := int(marginalRank); i < len(q.groups); i++ {
 		for q.groups[i].Len() > 0 {
 			reads := c.removeReads(q.groups[i].Front(), false)
-			time.AfterFunc(maxDeferral-time.Since(reads.deferredAt), func() { reads.Finish(false) })
+			if reads.AreHedges {
+				// It goes first, because its caller would wait for it after the refusal of the earlier attempt.
+				reads.deferredAt = time.Time{}
+			}
+			backlog = append(backlog, reads)
 		}
+	}
+	go refuseBacklog(backlog)
+}
+
+// refuseBacklog refuses the reads at the rate of their arrival. One burst would delay the answers, here and in the
+// clients. The refusals of each refusalInterval share one write for each connection, which is most of their cost.
+func refuseBacklog(backlog []*DeferredReads) {
+	slices.SortFunc(backlog, func(a, b *DeferredReads) int { return a.deferredAt.Compare(b.deferredAt) })
+	for nextBatchAt := time.Now(); len(backlog) > 0; time.Sleep(time.Until(nextBatchAt)) {
+		endAt, count := backlog[0].deferredAt.Add(refusalInterval), 0
+		for ; count < len(backlog) && backlog[count].deferredAt.Before(endAt); count++ {
+			backlog[count].Finish(false)
+		}
+		for _, reads := range backlog[:count] {
+			reads.Flush()
+		}
+		backlog, nextBatchAt = backlog[count:], nextBatchAt.Add(refusalInterval)
 	}
 }
 

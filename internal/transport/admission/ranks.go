@@ -19,6 +19,8 @@ const (
 	// interval for another that has just been promoted.
 	maxProtectedDelay                        = 2 * MaxOverloadDelay
 	lateIntervalCount, lastLateIntervalCount = 2, 6
+	// The last one is also kept up to maxLowestRankDelay, because a longer queue makes each read cheaper to receive.
+	maxLowestRankDelay = excessInterval
 	// A promotion is considered every promotionIntervalCount, but not within demotionIntervalCount of a demotion.
 	// It needs spareFactor served reads of higher ranks for each marginal refusal, because clients multiply those.
 	promotionIntervalCount = 8
@@ -118,14 +120,14 @@ func (s *rankSelector) endInterval(meanDelay time.Duration) {
 	s.current, s.lastProtectedDelay = rankCounts{}, delay
 	higherRanks := s.earlier.seenRanks >> s.marginalRank >> 1
 	hasSpare := s.earlier.spareCount >= spareFactor*(s.earlier.marginalRefusalCount+s.earlier.shedMissCount)
-	lowerRank, requiredCount := s.findRankBelow(s.marginalRank), lateIntervalCount
+	lowerRank, requiredCount, requiredDelay := s.findRankBelow(s.marginalRank), lateIntervalCount, maxProtectedDelay
 	if s.earlier.seenRanks&(1<<lowerRank-1) == 0 {
-		requiredCount = lastLateIntervalCount
+		requiredCount, requiredDelay = lastLateIntervalCount, maxLowestRankDelay
 	} else if s.wasPromoted {
 		requiredCount = 1
 	}
 	switch s.intervalCount++; {
-	case s.lateCount >= requiredCount:
+	case s.lateCount >= requiredCount && delay > requiredDelay:
 		s.setMarginalRank(lowerRank)
 		s.intervalCount -= demotionIntervalCount
 	case higherRanks != 0 && (s.idleCount >= idleIntervalCount || s.intervalCount >= promotionIntervalCount && hasSpare):

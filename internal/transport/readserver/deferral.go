@@ -67,13 +67,16 @@ func (r *responder) deferGroup(calls []wire.Call, rank lookup.ShedRank) {
 		reads.ByteCount += deferredCallBytes + len(calls[i].Payload)
 	}
 	reads.Finish = func(isAdmitted bool) { r.finishDeferredCalls(calls, isAdmitted) }
+	reads.Flush = r.conn.Uncork
 	r.workers.Add(1)
 	r.Admission.DeferReads(reads)
 }
 
-// finishDeferredCalls runs beside the goroutine of the connection, and never waits for the socket.
+// finishDeferredCalls runs beside the goroutine of the connection, and never waits for the socket. It leaves
+// the connection corked.
 func (c *connection) finishDeferredCalls(calls []wire.Call, isAdmitted bool) {
 	defer c.workers.Done()
+	c.conn.Cork()
 	if c.ctx.Err() != nil {
 		return
 	}
@@ -81,8 +84,6 @@ func (c *connection) finishDeferredCalls(calls []wire.Call, isAdmitted bool) {
 	if isAdmitted {
 		decision = admission.DecisionServe
 	}
-	c.conn.Cork()
-	defer c.conn.Uncork()
 	for _, call := range calls {
 		r.addCall(call, decision)
 	}
