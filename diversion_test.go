@@ -1,6 +1,7 @@
 package freshpath_test
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 )
+
+var runsKnownBugs = flag.Bool("known-bugs", false, "run the tests that are expected to fail")
 
 func TestSlowRegionMovesItsExcessToTheNearestOtherAndBack(t *testing.T) {
 	for clientCount, slowdown := range map[int]int64{1: 4, 100: 3} {
@@ -51,6 +54,30 @@ func TestOverloadOfEveryRegionKeepsGoodputAndTheTightestBudget(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRegionGetsNoDivertedReadBeforeItReportsItsState(t *testing.T) {
+	t.Parallel()
+	runWithRegions(t, modelShape{2, 1, 1}, config.Default(), func(t *testing.T, f *modelFleet) {
+		assert.Positive(t, f.offerLoad(1.5, time.Second).remoteShare)
+		f.offerLoad(0.1, 8*time.Second)
+		remoteCache := f.regions[1].caches[0]
+		remoteCache.core <- struct{}{}
+		f.offerLoad(1.5, 500*time.Millisecond)
+		<-remoteCache.core
+		time.Sleep(time.Second)
+		assert.Zero(t, remoteCache.lookupCount.Load())
+	})
+}
+
+func TestStartOfOverloadKeepsTheTail(t *testing.T) {
+	if !*runsKnownBugs {
+		t.Skip("an expected failure, which test/knownbugs runs with -known-bugs")
+	}
+	runWithRegions(t, modelShape{2, 1, 50}, config.Default(), func(t *testing.T, f *modelFleet) {
+		f.tables = []string{"order", "price", "stock", "rec"}
+		assert.LessOrEqual(t, f.offerLoadEverywhere(2, 2*time.Second).p99, 50*time.Millisecond, "answered p99")
+	})
 }
 
 func TestWeightOverridesTheOrderOfShedding(t *testing.T) {

@@ -195,7 +195,7 @@ func (o *ReadOptions) acceptsHedge(peer, first *Peer, elapsed time.Duration, now
 	case !peer.hasSpareCapacity(now):
 		return false
 	case peer.isConnected():
-		return true
+		return !o.isRemote(peer) || peer.confirmState(now)
 	case !o.isRemote(peer):
 		return first.isConnected() || elapsed >= hedgeDialDelay
 	case elapsed >= maxSilence || elapsed >= hedgeDialDelay && first.isConnected():

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -17,10 +18,8 @@ const (
 	remoteDialExcess = lookup.ExcessSteps / 2
 	// A read costs foreignReadCost times as much on a cache of the same region, which lacks its keys.
 	foreignReadCost = 2
-	// sheddingLifetime is how long a node that has reported lookup.NodeState.IsShedding gets none of another's reads.
-	// While the caller has an excess to move, it asks for the state again every stateProbeInterval.
-	sheddingLifetime   = 20 * time.Second
-	stateProbeInterval = 3 * time.Second
+	// stateLifetime is how long the reply to a probe counts, and a report of lookup.NodeState.IsShedding.
+	stateLifetime = 4 * time.Second
 	// A wait for a floor excuses the node's late reads for floorWaitFactor times as long, up to maxFloorExcuse.
 	floorWaitFactor = 4
 	maxFloorExcuse  = time.Second
@@ -30,8 +29,9 @@ const (
 type reportedState struct {
 	// report is nil while the node is healthy.
 	report atomic.Pointer[stateReport]
-	// floorExcuseEndsAt is a clock.Time.
-	floorExcuseEndsAt atomic.Int64
+	// These are clock.Time values.
+	floorExcuseEndsAt, confirmedUntil atomic.Int64
+	isProbing                         atomic.Bool
 }
 
 type stateReport struct {
@@ -87,23 +87,26 @@ func (p *Peer) estimateDeclinedShare(now clock.Time) int {
 
 func (p *Peer) isShedding(now clock.Time) bool {
 	report := p.report.Load()
-	return report != nil && report.IsShedding && now.Sub(report.receivedAt) < sheddingLifetime
+	return report != nil && report.IsShedding && now.Sub(report.receivedAt) < stateLifetime
 }
 
-// probeState sends a read without keys if the report is old. A real read would pay the round trip for a refusal.
-func (p *Peer) probeState(now clock.Time) {
-	report, caller := p.report.Load(), p.link.Load().caller
-	if report == nil || caller == nil || now.Sub(report.receivedAt) < stateProbeInterval ||
-		!p.report.CompareAndSwap(report, &stateReport{report.NodeState, now}) {
-		return
+// confirmState reports whether a probe has recently fetched the state of a node in another region, and renews that.
+// An overloaded node defers real reads, so their replies would say so too late. It takes no lock of a connection.
+func (p *Peer) confirmState(now clock.Time) bool {
+	remaining := clock.Time(p.confirmedUntil.Load()).Sub(now)
+	if caller := p.link.Load().caller; caller != nil && remaining < stateLifetime/4 && !p.isProbing.Swap(true) {
+		p.pool.startGoroutine(func() {
+			defer p.isProbing.Store(false)
+			ctx, cancel := context.WithTimeout(p.pool.ctx, pingTimeout)
+			defer cancel()
+			request := appendRequest(nil, &lookup.Batch{}, nil, 0)
+			if payload, err := caller.Call(ctx, wire.MethodRead, wire.EncodeBytes(request)); err == nil {
+				p.observeReply(payload)
+				p.confirmedUntil.Store(int64(p.pool.clock.Now().Add(stateLifetime)))
+			}
+		})
 	}
-	request := appendRequest(nil, &lookup.Batch{}, nil, 0)
-	// The Peer notices a failure of the connection by itself.
-	_, _ = caller.StartCall(wire.MethodHedge, wire.EncodeBytes(request), func(payload []byte, err error) {
-		if err == nil {
-			p.observeReply(payload)
-		}
-	})
+	return remaining > 0
 }
 
 // hasSpareCapacity reports whether the node may get a hedge, or a read that another has shed.
@@ -125,13 +128,11 @@ func (o *ReadOptions) divertExcess(first *Peer, now clock.Time) *Peer {
 		}
 		switch {
 		case peer == first || peer.IsEjected() || isRemote && draw >= excess:
-		case peer.isShedding(now):
-			peer.probeState(now)
-		case draw < declinedShare:
 		case isRemote && !peer.isConnected():
 			if excess >= remoteDialExcess {
 				peer.requestConnection()
 			}
+		case isRemote && !peer.confirmState(now) || peer.isShedding(now) || draw < declinedShare:
 		case peer.FindCaller() != nil:
 			return peer
 		}

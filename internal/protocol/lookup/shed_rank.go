@@ -34,13 +34,14 @@ func (f *RankFinder) AddKey(key []byte) {
 }
 
 // AddRequest adds the keys of an encoded request.
-func (f *RankFinder) AddRequest(payload []byte) {
+func (f *RankFinder) AddRequest(payload []byte) (keyCount int) {
 	decoder := codec.NewDecoder(payload)
-	_, keyCount := ReadRequestHeader(&decoder)
+	_, keyCount = ReadRequestHeader(&decoder)
 	for i := 0; i < keyCount && !decoder.IsMalformed(); i++ {
 		_, _ = decoder.ReadUint(), decoder.ReadUint()
 		f.AddKey(decoder.ReadBytes())
 	}
+	return keyCount
 }
 
 // RefuseRequest refuses every valid item of one request.

@@ -19,7 +19,10 @@ func (c *connection) decideCall(call *wire.Call, delay time.Duration) (admission
 		return admission.DecisionServe, 0
 	}
 	finder := lookup.RankFinder{FindTableRank: c.FindShedRank}
-	finder.AddRequest(call.Payload)
+	if keyCount := finder.AddRequest(call.Payload); keyCount == 0 {
+		// It is a probe of the node's state.
+		return admission.DecisionServe, 0
+	}
 	return c.Admission.AdmitRead(delay, finder.Rank, call.Method == wire.MethodHedge), finder.Rank
 }
 
