@@ -152,6 +152,7 @@ func (b *Builder) reconcileWorkers(ctx context.Context, fail func(error), evicte
 		isEvicted := evicted.worker != nil && previous[table.Name] == evicted.worker
 		if isEvicted {
 			w.inheritRetryDelay(evicted.worker)
+			w.replacesServing = evicted.wasServing
 		}
 		if isEvicted && !evicted.canRestart {
 			w.disable(ctx, configuration)

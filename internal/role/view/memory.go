@@ -53,11 +53,20 @@ type eviction struct {
 	worker *worker
 	// canRestart says that the view held two copies of its rows, so one may fit, or that its retry is due.
 	canRestart bool
+	wasServing bool
 }
 
-// checkMemory evicts the largest view if the views exceed the limit. A standby or loading one comes first, so
-// that adding a view cannot stop one that has readers. If that is w, it waits for the end of ctx, so w cannot grow
-// meanwhile. It returns the error of ctx.
+// getExtraBytes returns the memory of a load that no reader waits for: that of a new view, or a second copy.
+func (w *worker) getExtraBytes() int64 {
+	if metrics := w.dataset.metrics; !w.replacesServing || metrics.servingBytes.Load() > 0 {
+		return metrics.loadingBytes.Load()
+	}
+	return 0
+}
+
+// checkMemory evicts the largest view if the views exceed the limit. A standby one or one with extra bytes comes
+// first, so that adding a view cannot stop one that has readers. If that is w, it waits for the end of ctx, so w cannot
+// grow meanwhile. It returns the error of ctx.
 func (w *worker) checkMemory(ctx context.Context) error {
 	b := w.builder
 	if !b.exceedsMemoryLimit() {
@@ -73,11 +82,12 @@ func (w *worker) checkMemory(ctx context.Context) error {
 	}
 	largest := slices.MaxFunc(workers, func(first, second *worker) int {
 		x, y := first.dataset, second.dataset
-		return cmp.Or(cmp.Compare(x.metrics.loadingBytes.Load(), y.metrics.loadingBytes.Load()),
+		return cmp.Or(cmp.Compare(first.getExtraBytes(), second.getExtraBytes()),
 			cmp.Compare(x.metrics.getMemoryBytes(), y.metrics.getMemoryBytes()), cmp.Compare(x.view.Name, y.view.Name))
 	})
 	metrics := largest.dataset.metrics
-	evicted := eviction{worker: largest, canRestart: metrics.loadingBytes.Load() > 0 && metrics.servingBytes.Load() > 0}
+	evicted := eviction{worker: largest, wasServing: metrics.servingBytes.Load() > 0}
+	evicted.canRestart = evicted.wasServing && metrics.loadingBytes.Load() > 0
 	select {
 	case b.evictions <- evicted:
 		if largest == w {

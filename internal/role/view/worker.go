@@ -30,6 +30,8 @@ type worker struct {
 	disabledIn *config.Config
 	// retryDelay is the time for which the view is, or was last, disabled. It is zero if the view has fitted since.
 	retryDelay time.Duration
+	// replacesServing says that the view has readers, and was evicted only for a second copy of its rows.
+	replacesServing bool
 	// standbyUntil is the end of a standby worker. Only Builder.Run uses it.
 	standbyUntil time.Time
 
