@@ -47,6 +47,16 @@ func (s *tableState) answerThroughStatus(
 	}
 }
 
+// hasSwitchAfter reports whether staged rows of the table of key have taken their next values after index. The window
+// has no change for that, so it cannot renew an answer that has the previous value.
+func (d *dataset) hasSwitchAfter(key []byte, index freshness.CommitIndex) bool {
+	if statuses := d.rows.LoadStatuses(); statuses != nil {
+		status := statuses.FindRow(keyspace.GetTable(key))
+		return status != nil && status.SwitchIndex > index
+	}
+	return false
+}
+
 // selectCurrentValue resolves an upstream's staged row that no status of this cache has resolved.
 func selectCurrentValue(item *lookup.Item) {
 	if staged, _ := tablestatus.DecodeStagedRow(item.Value); staged.IsCurrent {

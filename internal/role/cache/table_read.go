@@ -152,7 +152,8 @@ func (t *tableRead) renewAnswer(task *keyTask) {
 	switch {
 	case item.State == lookup.StateRefused || d.rows.FollowsUnseenStatus(&item.Answer):
 		return
-	case item.State == lookup.StateAnswered && d.rows.PatchEntry(task.hash, item.Key, knownIndex, &entry):
+	case item.State == lookup.StateAnswered && !d.hasSwitchAfter(item.Key, knownIndex) &&
+		d.rows.PatchEntry(task.hash, item.Key, knownIndex, &entry):
 	case d.rows.PeekEntry(task.hash, item.Key, &entry):
 		if !t.reserveValue(item, len(entry.Value)) {
 			return

@@ -9,6 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 )
 
 const withPostgres = `postgres: {tables: [{from: t, key: "order:id"}, {from: t, key: "price:id"}, {from: t, key: "stock:id"}, {from: t, key: "strict:id"}]}` + "\n"
@@ -40,6 +41,27 @@ func TestUnavailableTableIsRefusedWithItsViews(t *testing.T) {
 		time.Sleep(settleDelay)
 		actual := c.requireFresh(0, "stock:a", 0)
 		require.Equal(t, [2]freshness.CommitIndex{version, end}, [2]freshness.CommitIndex{actual.Version, actual.ValidFrom})
+	})
+}
+
+func TestWaitingReadTakesTheNextValueAfterTheSwitch(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		// The model, with which readKey compares, has no staged rows.
+		readPrice := func(floor freshness.CommitIndex) string {
+			batch := buildBatch(floor, "price:a")
+			lookup.Read(t.Context(), c.caches[0], batch)
+			return string(batch.Items[0].Value)
+		}
+		staged := tablestatus.StagedRow{Previous: tablestatus.Row{Value: []byte("1"), IsFound: true, Version: 1}}
+		staged.Next = []byte("2")
+		status := tablestatus.Status{IsStaging: true}
+		index := c.model.commitWrite("_table:price", string(status.Encode()), "price:a", string(staged.AppendTo(nil)))
+		time.Sleep(settleDelay)
+		require.Equal(t, "1", readPrice(0))
+		setLag(c.replicas, 50*time.Millisecond)
+		status = tablestatus.Status{SwitchIndex: index + 1}
+		floor := c.model.commitWrite("_table:price", string(status.Encode()))
+		require.Equal(t, "2", readPrice(floor))
 	})
 }
 
