@@ -46,3 +46,5 @@ an added one after two switches, and the entry in the leaf index of a row that a
 
 - A view of a newly mapped column is refused during that load, even if it replaces a view that fits the earlier mapping. Two applies avoid that.
 - A staged transaction, a new partition or a further mapping during the load ends the earlier mapping.
+- A view that reads a changed column, or whole rows, ages while it applies the switch. One that reads none holds no row back. Before that rule, an unread column
+  of 210,000 prices aged three views to 14.7 s on four busy cores; that run was not repeated.
