@@ -61,6 +61,6 @@ A client of 20 reads/s asked for the routes once in 40 requests. It now does onc
 ## What remains
 - The first 2 s are not free of refusals if the other region has little to spare, or the caches have a tenth of their speed and the clients are many: 89 to 99% are then answered (model).
 - `scenario overload-by-path`, with three regions on one core, misses its targets in the first 4 s: order status was 93.7% fresh over 15 s, and the answered p99 856 ms. Goodput was 20,000 to 32,000/s then,
-  and about 39,000/s afterwards. Inferred: clients dial and hedge to regions whose state they do not know yet, and those defer the replies that would tell them. A probe before the first use is untested.
+  and about 39,000/s afterwards. Inferred: clients dial and hedge to regions whose state they do not know yet, and those defer the replies that would tell them. [The causes](overload-start.md) were found later.
 - 3,000 TLS clients that all dial at the same instant, on the four cores that also run the cluster, time out in `Dial`. The generator dials 128 at a time. Six such processes opened 30,007 connections in 33 s, and no read failed.
 - A handshake timeout of 10 s for every dial failed the simulation: a handshake whose node lost power delayed the next. It applies only in `Dial`.
