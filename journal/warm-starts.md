@@ -27,10 +27,44 @@ A warming cache does not send its reads to its sibling, which has room for only 
 
 **The target of 99.99% at 65% of capacity is not shown.** With 2 M keys at 12,000 reads/s, on four cores of a machine whose load average was about 100, wiped caches were warm in 5.7 to 6.0 s and
 sent nothing to the source. But the next 20 s were 92.7% fresh, at a p99 of 1.55 s. The calm p99 was 1.28 s there. On ten starved cores at 50,000 reads/s, neither the earlier commit nor this one
-passed the calm phase. So the limit on fills has no measured gain of its own yet.
+passed the calm phase.
 
 By the profile, the partitions of that region cost about 1.5 s of one replica core, so a p99 of 150 ms probably needs the checkpoint of entries. Cheaper steps are to take half of the
 partitions from another region's replicas, and to keep the partition policy from making some 100 transfers a second that end as too large, as it did after these restarts.
+
+## Under load on a 32-core machine
+Three clusters ran side by side on ten cores each: 2 M keys, 50,000 reads/s from one client, two cores for the four caches of r1 (about 60% busy), and one for its replicas.
+The second region had no clients, so its caches were cold and no use to delegate to. The design above was **90.6% fresh** for 20 s after a restart of the region, at a p99
+of 1.6 s, and **66.6%** in a rolling restart. There were four causes:
+
+- A replica ran 2 transfers beside 32 fills, and a busy core is shared by goroutine. Beside a sibling's fills it sent 8 to 18 partitions a second, although one costs it
+  1.2 ms. It now runs 32, bounded by their bytes. The popular keys follow the partitions, and the policy plans nothing meanwhile.
+- A read whose partition had arrived stayed behind the other postponed ones, and the client reached its limit of open reads. The queue is now swept every 10 ms.
+- A burst of postponed replies made the client take the connection for congested, and hedges made each cache fill its sibling's keys. Replies now say that a cache is warming.
+- A refused transfer told the caller only twice its limit. A scan now counts to at least 256 KiB. The peak fell from 338 to 15-130 a second, with the other changes.
+
+Each cell is one restart of the region, in two clusters that were restarted every 15 s: the fresh percentage of those 15 s.
+
+| variant | fresh | seconds for the partitions |
+| --- | --- | --- |
+| **One fill** | **100, 100, 99.98, 99.999** | 1.1 to 1.4 |
+| One fill, without the sweep | 99.8 | 1.1 to 1.2 |
+| One fill, without the state in replies | 88.5 | 1.6 to 1.7 |
+| One fill, from the local replica only | 99.2 | 1.0 to 1.6 |
+| Four fills | 99.8, 100 | 1.4 to 2.6 |
+| Four fills, without the sweep | 97.2 | 1.0 to 1.7 |
+| Four fills, without the state in replies | 98.4, 99.6 | 1.0 to 2.0 |
+| Four fills, from the local replica only | 99.9, 100 | 1.6 to 2.0 |
+| No limit on fills | 90.8, 99.2 | 2.9 to 4.4 |
+| **The first restart of a cluster**: one fill, four fills | **67.8, 70.0** | 2.6 to 3.6 |
+| The second, four fills | 80.0, 81.0 | 2.3 to 3.2 |
+
+With one fill the whole warm-up took 1.4 to 4.5 s, at a p99 of 720 to 920 ms. Rolling restarts were 100, 100 and 99.2% fresh with one fill. With four they were 88.2 and 97.8% as a
+cluster's first events, and 99.9 and 100% later. Two splits with four fills were 100 and 97.5% fresh. The order was not randomized, and most variants have one or two runs.
+
+**The target is still missed.** The first restarts followed the load of the catalog by a minute, and had not recovered after 12 s: the replicas stayed saturated by 117,000 filled
+keys a second, against 20,000 when calm. The suspects are the replicas' cold row caches or uncompacted tables, and hedges to siblings once the warm-up has ended. Reporting the state
+until fills are quick again was built and removed: its only runs were on a starved host, so it had no measured gain.
 
 ## A change of `max_memory`
 A second store would need both sizes at once, and a second stream. Instead the table reserves address space, and changes its limit in place. Only the page size, which bounds a value,

@@ -78,6 +78,9 @@ func (d *Dataset) CopyPartition(request partition.Request) (*partition.Transfer,
 
 // The methods below require the Store's lock.
 
+// IsPartitionComplete reports whether d holds every row of the partition of key.
+func (d *Dataset) IsPartitionComplete(key []byte) bool { return d.findRows(key) != nil }
+
 // findRows returns nil unless the partition of key is complete.
 func (d *Dataset) findRows(key []byte) *partition.Rows {
 	if tracked := d.partitions.findPartition(key); tracked != nil {

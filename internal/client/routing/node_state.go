@@ -90,6 +90,12 @@ func (p *Peer) isShedding(now clock.Time) bool {
 	return report != nil && report.IsShedding && now.Sub(report.receivedAt) < stateLifetime
 }
 
+// isWarming reports whether the node has just said so. Its misses are then late, and not its connection.
+func (p *Peer) isWarming(now clock.Time) bool {
+	report := p.report.Load()
+	return report != nil && report.IsWarming && now.Sub(report.receivedAt) < lookup.MaxDuration
+}
+
 // confirmState reports whether a probe has recently fetched the state of a node in another region, and renews that.
 // An overloaded node defers real reads, so their replies would say so too late. It takes no lock of a connection.
 func (p *Peer) confirmState(now clock.Time) bool {
@@ -111,7 +117,7 @@ func (p *Peer) confirmState(now clock.Time) bool {
 
 // hasSpareCapacity reports whether the node may get a hedge, or a read that another has shed.
 func (p *Peer) hasSpareCapacity(now clock.Time) bool {
-	return p.estimateExcess(now) == 0 && !p.isShedding(now)
+	return p.estimateExcess(now) == 0 && !p.isShedding(now) && !p.isWarming(now)
 }
 
 // divertExcess returns the peer for a read that first would get. Each read draws a number, and goes to the nearest

@@ -150,7 +150,7 @@ func (p *Pool) StartRead(
 	switch {
 	case r.throttle != nil && !r.throttle.admitRead(rank, r.sentAt):
 		r.refuseUnsent(admission.RefusalReason)
-	case r.caller.IsCongested():
+	case !r.peer.isWarming(r.sentAt) && r.caller.IsCongested():
 		r.refuseUnsent("the connection to the cache is congested")
 	default:
 		r.caller.QueueRead(&r.request)

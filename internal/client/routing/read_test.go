@@ -321,3 +321,16 @@ func TestPeerThatIsCatchingUpLosesItsReadsAndRegainsThem(t *testing.T) {
 		require.Zero(t, second.readCount.Load())
 	})
 }
+
+func TestWarmingPeerGetsNoHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		second.env.Admission.SetWarming(true, 0)
+		first.delay.Store(int64(5 * hedgeDelay))
+		for _, expectedName := range []string{"second", "first"} {
+			answer, _ := readKey(0)
+			require.Equal(t, expectedName, string(answer.Value))
+		}
+		require.EqualValues(t, 1, second.readCount.Load())
+	})
+}

@@ -16,7 +16,8 @@ const ExcessDecayInterval = 50 * time.Millisecond
 // NodeState is what callers compare between nodes. A healthy node has the zero value, which takes no bytes.
 // No promise depends on it.
 type NodeState struct {
-	// QueueDelay is the recent mean wait of reads in sockets and for a processor. It is zero unless a queue stands.
+	// QueueDelay is the recent mean wait of reads in sockets and for a processor, or the wait of misses during a
+	// warm-up. It is zero unless a queue stands.
 	QueueDelay time.Duration
 	// Excess is the share of its reads, below ExcessSteps, that callers should send to a node with spare capacity.
 	Excess uint8
@@ -24,6 +25,8 @@ type NodeState struct {
 	IsShedding bool
 	// IsCatchingUp says that the node passes reads to a current peer, as after a start or a pause.
 	IsCatchingUp bool
+	// IsWarming says that the node is loading its hot keys, and that its misses are slow.
+	IsWarming bool
 }
 
 // ResponseHeader is what a response says before its answers.
@@ -46,6 +49,7 @@ const (
 	tagExcess
 	tagCatchingUp
 	tagShedding
+	tagWarming
 )
 
 func (h *ResponseHeader) appendHeader(buffer []byte, items []Item) []byte {
@@ -64,6 +68,7 @@ func (h *ResponseHeader) appendHeader(buffer []byte, items []Item) []byte {
 		buffer = codec.AppendUintField(buffer, tagExcess, h.Excess)
 		buffer = codec.AppendBoolField(buffer, tagCatchingUp, h.IsCatchingUp)
 		buffer = codec.AppendBoolField(buffer, tagShedding, h.IsShedding)
+		buffer = codec.AppendBoolField(buffer, tagWarming, h.IsWarming)
 	}
 	return codec.EndFields(buffer)
 }
@@ -75,7 +80,7 @@ func ReadResponseHeader(decoder *codec.Decoder) ResponseHeader {
 		header.blockedViews = keyspace.DecodeViewSet(fields.GetString(tagBlockedViews))
 		header.HasWaitedForFloor, header.IsCatchingUp = fields.GetBool(tagFloorWait), fields.GetBool(tagCatchingUp)
 		header.QueueDelay = min(fields.GetDuration(tagQueueDelay), MaxDuration)
-		header.IsShedding = fields.GetBool(tagShedding)
+		header.IsShedding, header.IsWarming = fields.GetBool(tagShedding), fields.GetBool(tagWarming)
 		header.Excess = uint8(min(fields.GetUint(tagExcess), ExcessSteps-1))
 	}
 	return header

@@ -19,10 +19,13 @@ import (
 )
 
 const (
-	// maxTransferCount partitions are read at a time, at transferBytesPerSecond in all, so that fills keep the rest.
-	maxTransferCount       = 2
+	// At most maxTransferCount partitions of maxTransferBytes in all are read at a time, at transferBytesPerSecond. A busy
+	// processor is shared by goroutine, so with fewer than fills have, those would starve the transfers that end them.
+	maxTransferCount       = minStoreReads
+	maxTransferBytes       = 2 * partition.MaxBytes
 	transferBytesPerSecond = 256 << 20
-	// A scan counts on to sizeFactor times the limit of its request, so that the caller learns the size in few requests.
+	// A scan counts on to sizeFactor times the limit of its request, and at least to estimateSlackBytes, so that the
+	// caller learns the size in few requests.
 	sizeFactor = 2
 	// An estimate of the stored size includes obsolete rows and whole blocks. It decides only beyond these margins.
 	estimateDivisor, estimateSlackBytes = 4, 256 << 10
@@ -58,7 +61,7 @@ func newPartitionServer(reader lookup.Reader) *partitionServer {
 		return nil
 	}
 	return &partitionServer{
-		reader: partitionReader, turns: semaphore.NewWeighted(maxTransferCount),
+		reader: partitionReader, turns: semaphore.NewWeighted(maxTransferBytes),
 		bandwidth: rate.NewLimiter(transferBytesPerSecond, partition.MaxBytes),
 	}
 }
@@ -80,10 +83,11 @@ func (s *partitionServer) startTransfer(ctx context.Context, transfers *sync.Wai
 func (s *partitionServer) sendTransfer(ctx context.Context, call wire.Call, request partition.Request) error {
 	waitCtx, cancel := context.WithTimeout(ctx, lookup.MaxDuration)
 	defer cancel()
-	if s.turns.Acquire(waitCtx, 1) != nil {
+	weight := int64(max(request.MaxBytes, maxTransferBytes/maxTransferCount))
+	if s.turns.Acquire(waitCtx, weight) != nil {
 		return errors.New("overloaded: too many transfers of partitions are waiting")
 	}
-	defer s.turns.Release(1)
+	defer s.turns.Release(weight)
 	transfer, err := s.reader.ReadPartition(request)
 	if err != nil {
 		return err
@@ -131,7 +135,7 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 		} else {
 			transfer.Size.AddRow(&row)
 		}
-		return transfer.Size.GetBytes() <= sizeFactor*request.MaxBytes
+		return transfer.Size.GetBytes() <= max(sizeFactor*request.MaxBytes, estimateSlackBytes)
 	}
 	index, err := partitioned.ScanPartition(prefix, group.keys[1:], addRow)
 	switch {

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/betterfield/freshpath/internal/client/routing"
@@ -27,7 +27,8 @@ const (
 	// maxLoadCount partitions are loaded at a time, each from the first of maxLoadReplicas replicas that sends it.
 	maxLoadCount    = 4
 	maxLoadReplicas = 2
-	// maxWarmupLoadCount keeps the sender busy while loads wait for the stream to reach their index.
+	// maxWarmupLoadCount loads start at each of those replicas. That keeps them busy while loads wait for the stream to
+	// reach their index, and the faster one gets more of the partitions.
 	maxWarmupLoadCount = 32
 	// transferTimeout covers one sender's queue, its reply, and the stream's arrival at the reply's index.
 	transferTimeout = 4 * time.Second
@@ -58,7 +59,10 @@ func (d *dataset) choosePartitions() {
 		select {
 		case <-d.ctx.Done():
 		case <-d.planSignals:
-			d.transferPartitions(d.ctx, d.rows.PlanPartitions(), nil, maxLoadCount)
+			// The misses of a warm-up say nothing about the partitions that it is going to load.
+			if !d.cache.isWarming() {
+				d.transferPartitions(d.ctx, d.rows.PlanPartitions(), nil, maxLoadCount, 1)
+			}
 		}
 	}
 }
@@ -73,33 +77,40 @@ func (d *dataset) loadPartitions(
 		// A partition may have grown since.
 		partitions[i].ByteCount *= 2
 	}
-	return d.transferPartitions(ctx, partitions, caches, maxWarmupLoadCount)
+	return d.transferPartitions(ctx, partitions, caches, maxWarmupLoadCount, maxLoadReplicas)
 }
 
-// transferPartitions is loadPartitions for the largest acceptable sizes.
+// transferPartitions is loadPartitions for the largest acceptable sizes. It starts loadsPerReplica loads at a time
+// at each of replicaCount replicas.
 func (d *dataset) transferPartitions(
-	ctx context.Context, partitions []rowcache.PartitionInfo, caches []topology.Node, concurrency int,
+	ctx context.Context, partitions []rowcache.PartitionInfo, caches []topology.Node, loadsPerReplica, replicaCount int,
 ) int {
-	var loads errgroup.Group
-	loads.SetLimit(concurrency)
+	replicaIndexes := make(chan int, loadsPerReplica*replicaCount)
+	for i := range cap(replicaIndexes) {
+		replicaIndexes <- i % replicaCount
+	}
+	var loads sync.WaitGroup
 	var loadedCount atomic.Int64
 	for _, info := range partitions {
 		// The stream keeps no other partition up to date.
 		if d.view != nil || !d.request.Filter.Slots.Contains(keyspace.ComputeSlot([]byte(info.Prefix))) {
 			continue
 		}
-		loads.Go(func() error {
-			if ctx.Err() == nil && d.loadPartition(ctx, info, caches) {
+		replicaIndex := <-replicaIndexes
+		loads.Go(func() {
+			if ctx.Err() == nil && d.loadPartition(ctx, info, caches, replicaIndex) {
 				loadedCount.Add(1)
 			}
-			return nil
+			replicaIndexes <- replicaIndex
 		})
 	}
-	_ = loads.Wait() // No goroutine returns an error.
+	loads.Wait()
 	return int(loadedCount.Load())
 }
 
-func (d *dataset) loadPartition(ctx context.Context, info rowcache.PartitionInfo, caches []topology.Node) bool {
+func (d *dataset) loadPartition(
+	ctx context.Context, info rowcache.PartitionInfo, caches []topology.Node, replicaIndex int,
+) bool {
 	load, expectedBytes := d.rows.BeginPartitionLoad(info), d.cache.partitionLoads.expectedBytes
 	if load == nil {
 		return false
@@ -110,7 +121,7 @@ func (d *dataset) loadPartition(ctx context.Context, info rowcache.PartitionInfo
 	}
 	defer expectedBytes.Release(int64(load.Request.MaxBytes))
 	outcome := "failed"
-	for _, address := range d.listPartitionSenders(caches) {
+	for _, address := range d.listPartitionSenders(caches, replicaIndex) {
 		err := d.fetchPartition(ctx, load, d.cache.partitionLoads.pool.GetPeer(address))
 		if err == nil {
 			isSender := func(node topology.Node) bool { return node.NodeAddress == address }
@@ -129,18 +140,21 @@ func (d *dataset) loadPartition(ctx context.Context, info rowcache.PartitionInfo
 	return outcome == "loaded" || outcome == "copied"
 }
 
-// listPartitionSenders omits the nodes that fills avoid.
-func (d *dataset) listPartitionSenders(caches []topology.Node) (addresses []string) {
+// listPartitionSenders omits the nodes that fills avoid. Of the replicas, that at replicaIndex is first.
+func (d *dataset) listPartitionSenders(caches []topology.Node, replicaIndex int) (addresses []string) {
 	for _, node := range caches {
 		if !d.cache.pool.GetPeer(node.NodeAddress).IsEjected() {
 			addresses = append(addresses, node.NodeAddress)
 		}
 	}
-	maxCount := len(addresses) + maxLoadReplicas
+	cacheCount := len(addresses)
 	for _, peer := range d.upstreams.Load().peers {
-		if len(addresses) < maxCount && !peer.IsEjected() {
+		if len(addresses) < cacheCount+maxLoadReplicas && !peer.IsEjected() {
 			addresses = append(addresses, peer.Address)
 		}
+	}
+	if replicas := addresses[cacheCount:]; replicaIndex < len(replicas) {
+		replicas[0], replicas[replicaIndex] = replicas[replicaIndex], replicas[0]
 	}
 	return addresses
 }

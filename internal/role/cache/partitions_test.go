@@ -3,6 +3,7 @@ package cache
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/rowcache"
+	"github.com/betterfield/freshpath/internal/rowcache/partition"
 )
 
 func (c *testCluster) getBaseDataset(cacheIndex int) *dataset {
@@ -105,4 +107,16 @@ func (r *faultRun) copyPartitions(random *rand.Rand) {
 		sender := r.caches[1-target].env.Self
 		r.getBaseDataset(target).loadPartitions(r.T.Context(), []rowcache.PartitionInfo{info}, []topology.Node{sender})
 	}
+}
+
+func TestOneRefusedTransferGivesTheSizeOfASmallPartition(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		for id := range 100 {
+			c.model.commitWrite(fmt.Sprint("price:{s1}:", id), strings.Repeat("1", 1000))
+		}
+		time.Sleep(settleDelay)
+		transfer, err := c.replicas[0].ReadPartition(partition.Request{Prefix: "price:{s1}", MaxBytes: 8 << 10})
+		require.NoError(t, err)
+		require.Greater(t, transfer.ExcessBytes, 100*1000)
+	})
 }

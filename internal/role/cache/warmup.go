@@ -108,22 +108,20 @@ func (c *Cache) warmUp(current *layout, previous *topology.Map) {
 	if len(lists) == 0 {
 		return
 	}
-	loader, partitionCount := newKeyLoader(c, current), 0
+	// A partition gives more hits for its cost than keys do.
+	partitionCount := 0
+	for _, list := range lists {
+		partitionCount += base.loadPartitions(ctx, list.Partitions, list.holders)
+	}
+	loader, partitionDuration := newKeyLoader(c, current), time.Since(startedAt)
 	defer loader.close()
-	var transfers sync.WaitGroup
-	transfers.Go(func() {
-		for _, list := range lists {
-			partitionCount += base.loadPartitions(ctx, list.Partitions, list.holders)
-		}
-	})
 	for tier := range hotkeys.TierCount {
 		loader.loadTier(ctx, lists, tier)
-		// A partition gives more hits for its cost than any but the most popular keys.
-		transfers.Wait()
 		endLimit()
 	}
 	c.env.Logger.Info("warmed up", "partition_count", partitionCount, "key_count", loader.keyCount.Load(),
-		"duration", time.Since(startedAt).Round(time.Millisecond))
+		"duration", time.Since(startedAt).Round(time.Millisecond),
+		"partition_duration", partitionDuration.Round(time.Millisecond))
 }
 
 // sourcedList is a list with the caches, if any, from which its partitions are copied in place of a replica.

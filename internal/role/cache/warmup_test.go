@@ -13,6 +13,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/rowcache"
 )
 
 // writeHotKeys gives new values to the rows of a table and a view, and returns their keys with that of an absence.
@@ -184,5 +185,52 @@ func TestReadsShareFewFillsDuringWarmup(t *testing.T) {
 		}
 		readers.Wait()
 		require.InDelta(t, maxWarmingFills, testutil.ToFloat64(c.caches[0].metrics.fetchedKeys[fetchFill]), 1)
+	})
+}
+
+func TestPostponedReadEndsWhenItsPartitionIsComplete(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		const replyDelay = fillTimeout / 2
+		c.completePartitions()
+		keys := c.writeHotKeys("1")
+		for range 4 {
+			c.readEachKey(0, keys)
+		}
+		time.Sleep(minCheckpointInterval)
+		for _, replica := range c.replicas {
+			replica.replyDelay.Store(int64(replyDelay))
+		}
+		c.restartCache(0)
+		time.Sleep(settleDelay / 2)
+		var readers sync.WaitGroup
+		for id := range 300 {
+			time.Sleep(maxBatchDelay / 2)
+			readers.Go(func() { c.requireFresh(0, fmt.Sprint("order:absent", id), 0) })
+		}
+		state := c.caches[0].env.Admission.GetState()
+		require.True(t, state.IsWarming)
+		require.Greater(t, state.QueueDelay, 100*time.Millisecond)
+		startedAt := time.Now()
+		require.True(t, c.requireFresh(0, "price:{s1}:99", 0).Found)
+		require.Less(t, time.Since(startedAt), replyDelay)
+		readers.Wait()
+		c.requireWarm(0, keys)
+		require.Zero(t, c.caches[0].env.Admission.GetState())
+	})
+}
+
+func TestWarmupLoadsManyPartitionsAtOnceFromTwoReplicas(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		partitions := make([]rowcache.PartitionInfo, maxLoadReplicas*maxWarmupLoadCount)
+		for i := range partitions {
+			partitions[i] = rowcache.PartitionInfo{Prefix: fmt.Sprintf("price:{s%d}", i), ByteCount: 8 << 10}
+		}
+		c.writeHotKeys("1")
+		for _, replica := range c.replicas {
+			replica.replyDelay.Store(int64(settleDelay))
+		}
+		startedAt := time.Now()
+		require.Equal(t, len(partitions), c.getBaseDataset(0).loadPartitions(t.Context(), partitions, nil))
+		require.Less(t, time.Since(startedAt), 2*settleDelay)
 	})
 }

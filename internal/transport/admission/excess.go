@@ -31,19 +31,27 @@ type excessMeter struct {
 	queueDelay               atomic.Int64
 	excess                   atomic.Int32
 	isShedding, isCatchingUp atomic.Bool
+	isWarming                atomic.Bool
+	warmupDelay              atomic.Int64
 }
 
 // GetState returns the state for a reply. It takes no lock.
 func (c *Controller) GetState() lookup.NodeState {
 	m := &c.meter
 	return lookup.NodeState{
-		QueueDelay: time.Duration(m.queueDelay.Load()), Excess: uint8(m.excess.Load()),
-		IsShedding: m.isShedding.Load(), IsCatchingUp: m.isCatchingUp.Load(),
+		QueueDelay: time.Duration(max(m.queueDelay.Load(), m.warmupDelay.Load())), Excess: uint8(m.excess.Load()),
+		IsShedding: m.isShedding.Load(), IsCatchingUp: m.isCatchingUp.Load(), IsWarming: m.isWarming.Load(),
 	}
 }
 
 // SetCatchingUp sets lookup.NodeState.IsCatchingUp.
 func (c *Controller) SetCatchingUp(isCatchingUp bool) { c.meter.isCatchingUp.Store(isCatchingUp) }
+
+// SetWarming sets lookup.NodeState.IsWarming. queueDelay is the wait of the oldest postponed miss.
+func (c *Controller) SetWarming(isWarming bool, queueDelay time.Duration) {
+	c.meter.isWarming.Store(isWarming)
+	c.meter.warmupDelay.Store(int64(queueDelay))
+}
 
 func (m *excessMeter) isActive() bool { return m.standingCount > 0 || m.excess.Load() > 0 }
 
