@@ -237,8 +237,9 @@ func (u *fakeUpstream) ScanPartition(
 		}
 	}
 	u.model.mutex.Unlock()
+	needsMore := true
 	u.readRowsAt(index, keys, func(i int, value []byte, version freshness.CommitIndex) {
-		visit(keys[i], value, version)
+		needsMore = needsMore && visit(keys[i], value, version)
 	})
 	return index, nil
 }
