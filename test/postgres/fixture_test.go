@@ -43,9 +43,10 @@ func prepareDatabase(t *testing.T, server *pgtest.Server, text string) *config.C
 	return cfg
 }
 
-func applyConfig(t *testing.T, executable string, cluster *localcluster.Cluster, text string) {
+func applyConfig(t *testing.T, executable string, cluster *localcluster.Cluster, text string, flags ...string) {
 	address := cluster.GetManifest().SelectNodes("source", "")[0].HTTPAddress
-	output, exitCode := testcluster.RunProgram(t, executable, "config", "apply", testcluster.WriteFile(t, "config.yaml", text), "--address", address)
+	arguments := []string{"config", "apply", testcluster.WriteFile(t, "config.yaml", text), "--address", address}
+	output, exitCode := testcluster.RunProgram(t, executable, append(arguments, flags...)...)
 	require.Zero(t, exitCode, output)
 }
 

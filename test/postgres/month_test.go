@@ -165,7 +165,7 @@ func (r *monthRun) setPassword(password string) {
 func (r *monthRun) changeConfig(oldConfig, newConfig, oldSQL, newSQL string) {
 	r.configText = strings.Replace(r.configText, oldConfig, newConfig, 1)
 	r.expectedSQL = strings.Replace(r.expectedSQL, oldSQL, newSQL, 1)
-	applyConfig(r.t, r.executable, r.cluster, r.configText)
+	applyConfig(r.t, r.executable, r.cluster, r.configText, "--timeout", monthPoller.Timeout.String())
 }
 
 func (r *monthRun) failOver() {
