@@ -178,6 +178,10 @@ func TestViewThatCachesComputeIsNotBuilt(t *testing.T) {
 func TestRecentChangesStayWithinMemoryLimit(t *testing.T) {
 	const maxBytes = 16 << 20
 	runCluster(t, 1, fmt.Sprintf(limitedMemoryYAML, "small", "price", "16MiB"), func(t *testing.T, c *testCluster) {
+		// The log must hold the commits between two frames, or each backfill empties the view's tail.
+		c.mutex.Lock()
+		c.tail = change.NewTail(c.position, 1<<20)
+		c.mutex.Unlock()
 		a := c.startBuilder("a", nil)
 		time.Sleep(time.Second)
 		for range 200 {
