@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -161,10 +162,14 @@ func TestLargeTableIsReadOnSeveralConnections(t *testing.T) {
 		INSERT INTO prices SELECT id, id, repeat('x', 5000) FROM generate_series(1, %d) AS id`, 2*chunkPageCount+10),
 		plainMapping)
 	var importCount atomic.Int64
+	// The readers import the snapshot concurrently, and concurrent UPDATEs of the same rows can deadlock.
+	var updateMutex sync.Mutex
 	f.configureConnector = func(c *Connector) {
 		interceptWrites(c, func(_ net.Conn, data []byte) {
 			if bytes.Contains(data, []byte("SET TRANSACTION SNAPSHOT")) {
 				importCount.Add(1)
+				updateMutex.Lock()
+				defer updateMutex.Unlock()
 				f.server.Execute("UPDATE prices SET cents = cents + 1 WHERE id % 100 = 0")
 			}
 		})
