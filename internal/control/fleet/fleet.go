@@ -127,7 +127,7 @@ func (f *Fleet) printLine(format string, arguments ...any) {
 // Apply stores change and waits until every node serves with it. After it has returned nil, a node
 // that change has drained or removed can be stopped. Otherwise it names each node that has not confirmed.
 func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
-	if err := f.prepareViews(ctx, change); err != nil {
+	if err := f.prepareViews(ctx, &change); err != nil {
 		return err
 	}
 	document, err := f.submitChange(ctx, change)

@@ -24,17 +24,19 @@ func (f *Fleet) FetchPlan(ctx context.Context, change settings.Change) (*setting
 
 // prepareViews returns once each builder that answers has built the changed views of change beside the present ones.
 // It stores nothing, and the builders drop those views if no Apply follows.
-func (f *Fleet) prepareViews(ctx context.Context, change settings.Change) error {
+// It sets change.ExpectedConfigVersion, so that change cannot overwrite a configuration that is stored meanwhile.
+func (f *Fleet) prepareViews(ctx context.Context, change *settings.Change) error {
 	if change.ConfigText == nil || !f.mayReplaceViews(*change.ConfigText) {
 		return nil
 	}
-	plan, err := f.FetchPlan(ctx, change)
+	plan, err := f.FetchPlan(ctx, *change)
 	if errors.Is(err, settings.ErrRefused) {
 		// The change itself reports that, unless the leader only is too old for a dry run.
 		return nil
 	} else if err != nil {
 		return err
 	}
+	change.ExpectedConfigVersion = plan.ConfigVersion
 	builders := slices.DeleteFunc(f.Document.Topology.ListAllNodes(),
 		func(member topology.Node) bool { return member.Role != topology.RoleView })
 	for reported := ""; ; {

@@ -111,6 +111,9 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 		return errOvertaken
 	}
 	current := a.store.GetDocument()
+	if err := change.checkConfigVersion(current); err != nil {
+		return err
+	}
 	if current.IsProvisional() {
 		var err error
 		if current, err = a.newFirstDocument(a.recordColumns(current)); err != nil {

@@ -21,6 +21,8 @@ type Change struct {
 	ConfigText *string `json:"config_text,omitempty"`
 	// ConfigFileName is set if ConfigText is a user's file, whose mistakes refuse the Change.
 	ConfigFileName string `json:"config_file_name,omitempty"`
+	// ExpectedConfigVersion is Plan.ConfigVersion, or zero for any. Another stored version refuses a different ConfigText.
+	ExpectedConfigVersion uint64 `json:"expected_config_version,omitempty"`
 	// UntypedViews is config.Typing.UntypedViews, if ConfigText is that of a backup.
 	UntypedViews []string `json:"untyped_views,omitempty"`
 	// IsReapplied gives ConfigText a new version even if it is unchanged, so that builders retry the views that they have dropped.
@@ -63,6 +65,16 @@ type Change struct {
 func (c *Change) isEmpty() bool { return reflect.ValueOf(*c).IsZero() }
 
 func (c *Change) isFromOperator() bool { return !c.isEmpty() && c.Join == nil && c.Joined == "" }
+
+// checkConfigVersion accepts a ConfigText that current already has, as on the retry of a stored Change.
+func (c *Change) checkConfigVersion(current *Document) error {
+	if c.ExpectedConfigVersion == 0 || c.ExpectedConfigVersion == current.ConfigVersion ||
+		c.ConfigText == nil || *c.ConfigText == current.ConfigText {
+		return nil
+	}
+	return fmt.Errorf("the configuration changed from version %d to %d while the views were being built; "+
+		"compare the file with `freshpath config show --yaml`, and apply it again", c.ExpectedConfigVersion, current.ConfigVersion)
+}
 
 // applyTo returns the successor of current, which keeps the version of each unchanged part. voters
 // are the source's voting members, or nil if its database has none.

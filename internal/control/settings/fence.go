@@ -96,6 +96,7 @@ func (s *Store) recordEarlierLimit(current, next *Document) *Document {
 func (d *Document) ComputeFenceDelay(change *Change) (delay time.Duration, isFenced bool) {
 	rest := *change
 	rest.ConfigText, rest.IsReapplied, rest.RevokeCredential, rest.IsForced = nil, false, "", false
+	rest.ExpectedConfigVersion = 0
 	rest.ConfigFileName, rest.UntypedViews = "", nil
 	limit := d.EarlierLimit
 	if change.RevokeCredential != "" {
