@@ -70,6 +70,9 @@ time at 300 writes/s, including the socket's write.
 
 ## What failed
 
+- **Passing a new subscription's tight pace upstream.** Every switch of upstream raised the source's pace for seconds. In
+  `TestFailuresNearCapacity/replica-lag` its packets rose from 3,156 to 4,444 a second. With only requested paces passed on,
+  they rise from 3,538 to 3,645 (one seed; the higher calm rate is unexplained). A watermark from after a dial can take 100 ms.
 - **Reading the log only with each watermark.** A view's log under a small memory limit no longer reached back that far.
   A subscription now reads it on each change, without a timer.
 - **One scheduler thread** took 788 millicores at 300 writes/s, two took 675 to 834, and four took 978. One thread halves

@@ -160,6 +160,8 @@ type publication struct {
 type receivedProbe struct {
 	probe
 	receivedAt clock.Time
+	// isInitial marks the probe that the request implies. No reader has asked for its pace, so that is not passed upstream.
+	isInitial bool
 }
 
 // run returns why the subscription ended, which is never nil.
@@ -169,7 +171,7 @@ func (s *publication) run(ctx context.Context) error {
 	request, sentAt, decodeErr := decodeRequest(payload)
 	s.request, err = request, cmp.Or(err, decodeErr)
 	// A new subscriber can need a watermark from after its dial.
-	s.probe.Store(&receivedProbe{probe: probe{sentAt: sentAt, pace: freshness.PaceTight}, receivedAt: s.Clock.Now()})
+	s.probe.Store(&receivedProbe{probe: probe{sentAt: sentAt, pace: freshness.PaceTight}, receivedAt: s.Clock.Now(), isInitial: true})
 	go s.receiveProbes(watchdog)
 	if err != nil {
 		return err

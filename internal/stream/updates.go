@@ -97,7 +97,9 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 		if isDemanded {
 			s.tracker.RequestPosition(requested.Index)
 		}
-		s.tracker.RequestPace(probe.pace, probe.receivedAt, paceDuration)
+		if !probe.isInitial {
+			s.tracker.RequestPace(probe.pace, probe.receivedAt, paceDuration)
+		}
 		planned := s.computeSchedule(probe.pace)
 		watermarks.observeMoment(progress.GetNominalMoment(), planned.watermarkInterval)
 		// Waiting before a frame, and not after one, spares a stream with few changes a wakeup.
