@@ -97,9 +97,7 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 		if isDemanded {
 			s.tracker.RequestPosition(requested.Index)
 		}
-		if !probe.isInitial {
-			s.tracker.RequestPace(probe.pace, probe.receivedAt, paceDuration)
-		}
+		s.forwardPace(probe)
 		planned := s.computeSchedule(probe.pace)
 		watermarks.observeMoment(progress.GetNominalMoment(), planned.watermarkInterval)
 		// Waiting before a frame, and not after one, spares a stream with few changes a wakeup.
@@ -223,4 +221,11 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 		frame.echo.ProbeSentAt = clock.Time(s.Clock.ReadWallTime().UnixNano())
 	}
 	return s.conn.Write(kind, frame.appendTo)
+}
+
+// forwardPace passes upstream the pace that the subscriber has requested.
+func (s *publication) forwardPace(probe *receivedProbe) {
+	if !probe.isInitial {
+		s.tracker.RequestPace(probe.pace, probe.receivedAt, paceDuration)
+	}
 }
