@@ -17,6 +17,8 @@ const (
 	Initial Cluster = iota + 1
 	// Partitions is shared by all changes of its release, such as the `split` field of views.
 	Partitions
+	// Ranges is shared by all changes of its release, such as the `order_by` field of views.
+	Ranges
 
 	// end follows the newest version.
 	end
