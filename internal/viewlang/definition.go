@@ -23,6 +23,8 @@ const (
 	KindAggregate
 	// KindTop outputs an array of the first Definition.Limit contributions by rank, then by input key.
 	KindTop
+	// KindOrdered outputs each contribution as a row of its own, at a key from keyspace.AppendOrderedKey.
+	KindOrdered
 )
 
 // Function is an aggregate function.
@@ -130,6 +132,9 @@ type Input struct {
 	Value   []byte
 	Version freshness.CommitIndex
 }
+
+// IsOrdered reports whether the view has `order_by`, so that it is read by group and not by key.
+func (d *Definition) IsOrdered() bool { return d.Kind == KindOrdered }
 
 // HasKnownInputKeys reports whether an output key determines the keys of all the row's inputs.
 func (d *Definition) HasKnownInputKeys() bool {
