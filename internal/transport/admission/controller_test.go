@@ -38,6 +38,10 @@ func (s *modelServer) yieldCore(duration time.Duration) {
 	<-s.core
 	time.Sleep(duration)
 	s.core <- struct{}{}
+	if s.deferredCount > 0 {
+		// The controller selects its next read before further ones arrive.
+		synctest.Wait()
+	}
 }
 
 func (s *modelServer) receiveRead(arrivedAt time.Time) {
@@ -62,7 +66,23 @@ func (s *modelServer) receiveRead(arrivedAt time.Time) {
 			s.deferredCount--
 			<-s.core
 		}
+		s.startDrain()
 		s.controller.DeferReads(reads)
+	}
+}
+
+// startDrain makes the controller select its first deferred read only once it has the core. On a second real processor
+// it would take any read that is deferred at this instant of virtual time, and hold it through the next stall.
+func (s *modelServer) startDrain() {
+	s.controller.mutex.Lock()
+	defer s.controller.mutex.Unlock()
+	if !s.controller.deferred.isDraining {
+		s.controller.deferred.isDraining = true
+		go func() {
+			s.core <- struct{}{}
+			<-s.core
+			s.controller.drainDeferredReads()
+		}()
 	}
 }
 
