@@ -41,6 +41,7 @@ type RequestHeader struct {
 	// Settings, unless it is zero, is the version under which the sending cache has checked the read and will label its
 	// answers. None of them may derive from a watermark of a later one.
 	Settings freshness.SettingsVersion
+	Range    Range
 }
 
 // GetTimeout returns how long a node may work on the read.
@@ -76,7 +77,7 @@ func selectFlag(isSet bool, flag uint8) uint8 {
 
 func (h *RequestHeader) appendHeader(buffer []byte, keyCount int) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.Budget), h.Reserve)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, h.Timeout), h.Scope)
+	buffer = h.appendScope(codec.AppendUint(buffer, h.Timeout))
 	flags := selectFlag(h.RequiresFresh, flagRequiresFresh) | selectFlag(h.IsForwarded, flagForwarded) |
 		selectFlag(h.IsPinned, flagPinned) | selectFlag(h.HasLowPriority, flagLowPriority) |
 		selectFlag(h.IsSharedFill, flagSharedFill) | selectFlag(h.IsDelegated, flagDelegated)
@@ -92,7 +93,8 @@ func (h *RequestHeader) appendHeader(buffer []byte, keyCount int) []byte {
 // ReadRequestHeader decodes the start of a request.
 func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount int) {
 	header.Budget, header.Reserve = decoder.ReadDuration(), decoder.ReadDuration()
-	header.Timeout, header.Scope = decoder.ReadDuration(), Scope(decoder.ReadBoundedUint(uint64(ScopeBatch)))
+	header.Timeout = decoder.ReadDuration()
+	header.readScope(decoder)
 	flags := decoder.ReadUint()
 	header.RequiresFresh, header.IsForwarded = flags&flagRequiresFresh != 0, flags&flagForwarded != 0
 	header.IsPinned, header.HasLowPriority = flags&flagPinned != 0, flags&flagLowPriority != 0
