@@ -14,6 +14,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -91,14 +92,24 @@ func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, r
 func (s *Session) repeatIfOutdated(ctx context.Context, state *readState, keys []string, results []Result, option ReadOption) error {
 	c := s.client
 	deadline := state.startedAt.Add(c.options.ReadTimeout)
-	if !c.refreshDefinitions(ctx, state, deadline) && !slices.ContainsFunc(state.localIndexes, func(i int) bool { return results[i].Err != nil || results[i].Degraded }) {
-		return nil
+	hasExpired := func(i int) bool { return results[i].Err != nil || results[i].Degraded }
+	for retryCount := range lookup.MaxDefinitionRetries {
+		if !state.batch.HasOtherDefinition() {
+			if !slices.ContainsFunc(state.localIndexes, hasExpired) {
+				break
+			}
+		} else if !c.refreshDefinitions(ctx, state, deadline) || retryCount > 0 {
+			watch.Sleep(ctx, lookup.DefinitionRetryInterval)
+		}
+		state.reset(option, state.startedAt)
+		if state.batch.Timeout = deadline.Sub(c.clock.Now()); state.batch.Timeout <= 0 {
+			break
+		}
+		if err := s.readOnce(ctx, state, keys, results, false); err != nil {
+			return err
+		}
 	}
-	state.reset(option, state.startedAt)
-	if state.batch.Timeout = deadline.Sub(c.clock.Now()); state.batch.Timeout <= 0 {
-		return nil
-	}
-	return s.readOnce(ctx, state, keys, results, false)
+	return nil
 }
 
 // refreshDefinitions reports whether a cache has refused a key for a definition that the routes no longer have.

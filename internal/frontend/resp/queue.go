@@ -161,7 +161,7 @@ func (c *connection) submitWrite(w *write) {
 }
 
 func (c *connection) readPending(j *job) {
-	c.server.service.Reader.ReadPending(c.ctx, &j.Batch)
+	c.server.service.ReadPending(c.ctx, &j.Read)
 	j.sizeCheck.isValid = false
 	c.queue.accountValues(j)
 	j.isReading.Store(false)

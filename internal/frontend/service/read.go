@@ -117,6 +117,9 @@ func (s *Service) BindItems(principal *security.Principal, items []lookup.Item, 
 // ReadResident answers the keys that need no waiting, and reports whether that was all of them.
 func (s *Service) ReadResident(read *Read) (isComplete bool) {
 	isComplete = len(read.Batch.Items) == 0 || s.Reader.ReadResident(&read.Batch)
+	if read.Batch.HasOtherDefinition() && s.rebindItems(read) {
+		isComplete = false
+	}
 	read.StartedAt = s.Env.Clock.Now()
 	return isComplete
 }

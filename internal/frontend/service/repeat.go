@@ -25,7 +25,7 @@ func (r *Read) IsOutdated(answer *lookup.Answer, floor freshness.CommitIndex, no
 // that have aged meanwhile. It returns the clock reading for the labels.
 func (s *Service) CompleteRead(ctx context.Context, read *Read) clock.Time {
 	deadline := time.Now().Add(RequestTimeout)
-	s.Reader.ReadPending(ctx, &read.Batch)
+	s.ReadPending(ctx, read)
 	items := read.Batch.Items
 	var repeat Repeat
 	defer repeat.Batch.Reset()

@@ -57,8 +57,35 @@ func TestKeysAreBoundToTheirDefinition(t *testing.T) {
 	s.Env.Config.Store(testenv.NewConfigWithView(t, "order"))
 	read := newTestRead(t, s, &Floors{}, "copy:a")
 	s.Env.Config.Store(testenv.NewConfigWithView(t, "rec"))
-	s.ReadResident(read)
+	require.True(t, s.ReadResident(read))
 	require.Equal(t, lookup.CodeOtherDefinition, read.Batch.Items[0].Code)
+}
+
+func TestReadContinuesUnderADefinitionWithTheSameInputs(t *testing.T) {
+	changed, err := config.Parse("view.yaml", []byte(`
+paths:
+  order_status:    {tables: [order], budget: 2s}
+  recommendations: {tables: [rec], budget: 10m}
+  copies:          {tables: [copy], budget: 30s}
+views:
+  copy: {from: "order:<id>", key: "copy:<id>", select: {renamed: row}}
+`))
+	require.NoError(t, err)
+	for _, isPendingAtChange := range []bool{false, true} {
+		s, cache := newTestService(t)
+		s.Env.Config.Store(testenv.NewConfigWithView(t, "order"))
+		read := newTestRead(t, s, &Floors{}, "copy:a")
+		if isPendingAtChange {
+			cache.SetBehavior(fakecache.Behavior{GetReadDelay: func(string) time.Duration { return time.Nanosecond }})
+			require.False(t, s.ReadResident(read))
+			s.Env.Config.Store(changed)
+		} else {
+			s.Env.Config.Store(changed)
+			require.False(t, s.ReadResident(read))
+		}
+		s.CompleteRead(t.Context(), read)
+		require.Equal(t, lookup.StateAnswered, read.Batch.Items[0].State)
+	}
 }
 
 // completeSlowRead lets two keys of stock pass their budget of 30 s while a third key is fetched.

@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"time"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -9,6 +11,12 @@ import (
 // DefinitionID identifies what a reader assumes about a table: its path and, for a view, its definition.
 // Access, floors and local-cache entries follow from those. Zero assumes nothing.
 type DefinitionID uint64
+
+// The retries of a read after CodeOtherDefinition cover the time between two caches' changes of their settings.
+const (
+	DefinitionRetryInterval = 10 * time.Millisecond
+	MaxDefinitionRetries    = 30
+)
 
 const otherDefinitionReason = "the table's definition or path is changing: the read and the cache have different configurations"
 
@@ -27,6 +35,16 @@ func (i *Item) BindDefinition(id DefinitionID) bool {
 		return false
 	}
 	return true
+}
+
+// HasOtherDefinition reports whether an item is refused with CodeOtherDefinition.
+func (b *Batch) HasOtherDefinition() bool {
+	for i := range b.Items {
+		if b.Items[i].Code == CodeOtherDefinition {
+			return true
+		}
+	}
+	return false
 }
 
 // AddRepeatedKey adds a pending item for another lookup of original.

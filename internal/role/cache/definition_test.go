@@ -64,3 +64,16 @@ func TestPendingReadKeepsTheDefinitionOfItsFirstLookup(t *testing.T) {
 		require.Equal(t, lookup.StateAnswered, batch.Items[2].State)
 	})
 }
+
+func TestReadThatWaitsForAFloorLearnsOfAnotherDefinition(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		c.requireFresh(0, "copy:a", 0)
+		setLag(c.builders, time.Second)
+		floor := c.model.commitWrite("order:a", "1")
+		codes := make(chan lookup.Code, 1)
+		go func() { codes <- c.readKey(0, "copy:a", floor).Code }()
+		synctest.Wait()
+		c.applyEditedConfig(0, "select: {value: row}", "select: {renamed: row}")
+		require.Equal(t, lookup.CodeOtherDefinition, <-codes)
+	})
+}

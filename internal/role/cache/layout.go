@@ -93,6 +93,12 @@ func (l *layout) selectSettings(batch *lookup.Batch) freshness.SettingsVersion {
 	return l.settings.Intersect(batch.Settings)
 }
 
+// hasReplaced reports whether l has another definition for the table of route, which is of an earlier layout.
+func (l *layout) hasReplaced(route *tableRoute) bool {
+	table := l.config.FindTable([]byte(route.Name))
+	return table != nil && table.ComputeDefinitionID() != route.ComputeDefinitionID()
+}
+
 func (l *layout) getBaseDataset() *dataset { return l.datasets[0] }
 
 // updateLayout publishes the layout of new settings, and starts and stops streams to match.

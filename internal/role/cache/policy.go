@@ -108,7 +108,7 @@ func (s *tableState) describeRefusal(refused refusal) failure {
 		code, prefix = lookup.CodeUnavailable, "value not fetched"
 	}
 	// Another cache may have the floor or the value without needing a token.
-	if refused.cause.code.IsFinal() && (refused.cause.code != lookup.CodeNoToken || code == lookup.CodeBudgetExceeded || !s.isOnTarget(refused.moment)) {
+	if refused.cause.code == lookup.CodeOtherDefinition || refused.cause.code.IsFinal() && (refused.cause.code != lookup.CodeNoToken || code == lookup.CodeBudgetExceeded || !s.isOnTarget(refused.moment)) {
 		code = refused.cause.code
 	}
 	return failure{code, prefix + ": path=" + s.route.Path.Name + " age=" + age + " budget=" + s.limits.Budget.String() +

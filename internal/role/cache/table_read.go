@@ -135,6 +135,8 @@ func (t *tableRead) observeKeys() readConditions {
 	switch {
 	case t.now >= p.deadline:
 		t.cause = failure{lookup.CodeDeadlineExceeded, cmp.Or(t.cause.reason, "the read's deadline has passed")}
+	case d.ctx.Err() != nil && p.cache.layout.Load().hasReplaced(t.route):
+		t.cause, observed.isTerminated = failure{lookup.CodeOtherDefinition, "the view's definition has changed"}, true
 	case d.ctx.Err() != nil:
 		t.cause, observed.isTerminated = failure{reason: "the cache is stopping or changing its settings"}, true
 	case floor > d.rows.GetPosition() && t.progress.Newest.Moment.IsAfter(p.startedAt):

@@ -67,6 +67,10 @@ views:
   copy: {from: "blob:<id>", key: "copy:{%s}<id>"}
 `
 	runCluster(t, 1, fmt.Sprintf(text, "a"), func(t *testing.T, c *testCluster) {
+		// The log must hold the commits between two frames, or the present view is backfilled again.
+		c.mutex.Lock()
+		c.tail = change.NewTail(c.position, 1<<20)
+		c.mutex.Unlock()
 		a := c.startBuilder("a", nil)
 		for range 140 {
 			c.commitTransaction(func(index freshness.CommitIndex) change.Batch {

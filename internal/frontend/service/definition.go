@@ -1,0 +1,55 @@
+package service
+
+import (
+	"context"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+// ReadPending is lookup.Reader.ReadPending. A key whose view changes its definition during the read is read again
+// under the current one, if the read's access and floors hold for that too.
+func (s *Service) ReadPending(ctx context.Context, read *Read) {
+	s.Reader.ReadPending(ctx, &read.Batch)
+	for retryCount := 0; retryCount < lookup.MaxDefinitionRetries && read.Batch.HasOtherDefinition(); retryCount++ {
+		if retryCount > 0 && !watch.Sleep(ctx, lookup.DefinitionRetryInterval) || !s.rebindItems(read) {
+			return
+		}
+		s.Reader.ReadPending(ctx, &read.Batch)
+	}
+}
+
+// rebindItems makes pending the items that a cache has refused for their definition, as far as the current one can
+// replace that of read.Catalog. It reports whether there were any.
+func (s *Service) rebindItems(read *Read) (hasPendingItem bool) {
+	current := s.LoadCatalog()
+	for i := range read.Batch.Items {
+		item := &read.Batch.Items[i]
+		if item.Code != lookup.CodeOtherDefinition {
+			continue
+		}
+		if table := current.findReplacement(read.Catalog, item.Key); table != nil {
+			item.Answer, item.DefinitionID, hasPendingItem = lookup.Answer{}, table.definitionID, true
+		}
+	}
+	return hasPendingItem
+}
+
+// findReplacement returns the table of key, or nil if it needs more access or other floors than it did in earlier.
+func (c *Catalog) findReplacement(earlier *Catalog, key []byte) *tableEntry {
+	before, beforeErr := earlier.findTable(key)
+	after, afterErr := c.findTable(key)
+	if beforeErr != nil || afterErr != nil || before.route != after.route ||
+		c.inputRevisions[after.route.Path] > earlier.Revision {
+		return nil
+	}
+	for _, path := range after.definition.ExposedPaths {
+		hasName := func(other *config.Path) bool { return other.Name == path.Name }
+		if !slices.ContainsFunc(before.definition.ExposedPaths, hasName) {
+			return nil
+		}
+	}
+	return after
+}
