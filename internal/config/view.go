@@ -87,6 +87,9 @@ func (b *builder) linkViews() {
 			declaration.field.Fail("the view and the views below it exceed the limit of %d", maxViewStageCount)
 		}
 		for _, input := range view.InputViews {
+			if input.IsOrdered() {
+				declaration.field.Fail("view %q has order_by, so no view can read it; read its inputs instead", input.Name)
+			}
 			if slices.Contains(view.VersionedTables, input.Name) {
 				declaration.field.Fail("the version of a row of view %q cannot be read, because it can differ between builders", input.Name)
 			}

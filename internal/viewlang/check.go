@@ -142,8 +142,8 @@ func (c *checker) checkSelection() *valueType {
 	if len(d.columns) == 1 && d.columns[0].prefix == "" {
 		row = fields[""]
 	}
-	if d.rank != nil {
-		c.checkRank(d.rank, d.rankCollation)
+	for _, field := range d.sortFields {
+		c.checkRank(field.value, field.collation)
 	}
 	if d.Kind == KindTop {
 		return newArrayType(row)

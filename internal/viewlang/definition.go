@@ -109,17 +109,24 @@ type Definition struct {
 	refusal error
 	// The rows depend on readBoundaries of the `from` key, and pass copiedBoundaries on to the views above.
 	readBoundaries, copiedBoundaries BoundarySet
-	// collation and rankCollation are nil unless the definition names an order of text.
-	collation, rankCollation *collation
+	// collation is nil unless the definition names an order of text.
+	collation *collation
 	// isConcatenation says that a row consists of whole inputs and their versions, and has no filter.
 	isConcatenation bool
 	from            *keyPattern
 	key             *keyTemplate
-	where, rank     *expression
-	isDescending    bool
+	where           *expression
+	// sortFields are those of `order_by`, or the `by` of `top`.
+	sortFields []sortField
 	// columns holds one element without a prefix if the projection is a single expression.
 	columns    []column
 	evaluators sync.Pool
+}
+
+type sortField struct {
+	value        *expression
+	collation    *collation
+	isDescending bool
 }
 
 type column struct {
@@ -135,6 +142,9 @@ type Input struct {
 
 // IsOrdered reports whether the view has `order_by`, so that it is read by group and not by key.
 func (d *Definition) IsOrdered() bool { return d.Kind == KindOrdered }
+
+// HasAmbiguousKeys reports whether different values of the placeholders can give one output key.
+func (d *Definition) HasAmbiguousKeys() bool { return d.key.layout.isAmbiguous }
 
 // HasKnownInputKeys reports whether an output key determines the keys of all the row's inputs.
 func (d *Definition) HasKnownInputKeys() bool {

@@ -179,10 +179,9 @@ func (e *Evaluator) EvaluateMatch(
 	}
 	if rowError == nil {
 		output, err := e.appendTerms(codec.AppendBytes(codec.AppendBytes(buffer, e.key), e.boundaries))
-		if err == nil {
+		if rowError = cmp.Or(newRowError(ReasonExpression, err), e.checkOrderedKey(key)); rowError == nil {
 			return output, nil
 		}
-		rowError = newRowError(ReasonExpression, err)
 	}
 	failure := e.definition.EncodeFailure(key, rowError.Cause)
 	if e.Consumer.isView && e.definition.Kind == KindProjection {
@@ -265,13 +264,8 @@ func (e *Evaluator) appendTerms(buffer []byte) ([]byte, error) {
 func (e *Evaluator) evaluateProjection() error {
 	d := e.definition
 	e.rank, e.value = e.rank[:0], e.value[:0]
-	if d.rank != nil {
-		value, err := e.evaluateExpression(d.rank)
-		if err != nil {
-			return err
-		}
-		order := rankOrder{valueType: d.rank.valueType, collation: d.rankCollation, isDescending: d.isDescending}
-		if e.rank, err = e.ranker.appendRank(e.rank, value, order); err != nil {
+	for i := range d.sortFields {
+		if err := e.extendRank(&d.sortFields[i]); err != nil {
 			return err
 		}
 	}
@@ -299,6 +293,34 @@ func (e *Evaluator) evaluateProjection() error {
 	}
 	if hasBoundaries {
 		e.value = AttachBoundaries(e.value, e.boundaries)
+	}
+	return nil
+}
+
+// extendRank appends the rank of field to e.rank. In an ordered view, null is above every value, as in SQL.
+func (e *Evaluator) extendRank(field *sortField) error {
+	value, err := e.evaluateExpression(field.value)
+	if err != nil {
+		return err
+	}
+	if e.definition.IsOrdered() {
+		if e.rank = codec.AppendBool(e.rank, value.isNull() != field.isDescending); value.isNull() {
+			return nil
+		}
+	}
+	order := rankOrder{valueType: field.value.valueType, collation: field.collation, isDescending: field.isDescending}
+	e.rank, err = e.ranker.appendRank(e.rank, value, order)
+	return err
+}
+
+// checkOrderedKey fails if e.key and e.rank give the row at fromKey a stored key that is too long.
+func (e *Evaluator) checkOrderedKey(fromKey []byte) *RowError {
+	if !e.definition.IsOrdered() {
+		return nil
+	}
+	if e.text = keyspace.AppendOrderedKey(e.text[:0], e.key, e.rank, fromKey); len(e.text) > keyspace.MaxKeyBytes {
+		return newRowError(ReasonKey, fmt.Errorf("%w: the group, the sort fields and the input key have length=%d; "+
+			"order by a slice of long text, such as row.name[:100]", errKeyLength, len(e.text)))
 	}
 	return nil
 }

@@ -87,7 +87,9 @@ func (d *Definition) ListExpressions() (listed []*TypedExpression) {
 	}
 	addPlaceholders(d.key)
 	addExpression(d.where, 0, "")
-	addExpression(d.rank, 0, "")
+	for _, field := range d.sortFields {
+		addExpression(field.value, 0, "")
+	}
 	for _, column := range d.columns {
 		addExpression(column.value, 0, "")
 	}

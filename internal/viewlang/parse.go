@@ -18,11 +18,12 @@ import (
 const MaxJoinCount = 8
 
 const (
-	maxColumnCount = 100
-	maxTopLimit    = 10_000
-	fromRowName    = "row"
-	versionSuffix  = "_version"
-	tagAdvice      = "YAML reads a leading ! as a tag; quote the expression or write `not`"
+	maxColumnCount    = 100
+	maxTopLimit       = 10_000
+	maxSortFieldCount = 16
+	fromRowName       = "row"
+	versionSuffix     = "_version"
+	tagAdvice         = "YAML reads a leading ! as a tag; quote the expression or write `not`"
 )
 
 var aggregateCall = regexp.MustCompile(`(?is)^(count|sum|min|max)\s*\((.*)\)$`)
@@ -42,7 +43,7 @@ func Parse(field yamlfile.Field) *Definition {
 	definition := &Definition{Name: field.Name, declarations: map[string]declaration{}}
 	p := &definitionParser{definition: definition, scope: map[string]reference{}}
 	fields := field.Require().GetMapping("from", "join", "where", "key", "select", "aggregate", "top",
-		"members", "collate", "split")
+		"order_by", "members", "collate", "split")
 	if !field.IsSet() || !p.parseFrom(fields["from"]) {
 		return p.definition
 	}
@@ -65,6 +66,11 @@ func Parse(field yamlfile.Field) *Definition {
 		p.definition.where = p.parseExpression(fields["where"])
 	}
 	switch {
+	case fields["order_by"].IsSet() && (fields["aggregate"].IsSet() || fields["top"].IsSet()):
+		fields["order_by"].Fail("cannot be combined with aggregate or top; declare a second view over this one")
+	case fields["order_by"].IsSet():
+		p.parseSelect(fields["select"])
+		p.parseOrderBy(fields["order_by"])
 	case !fields["aggregate"].IsSet():
 		p.parseSelect(fields["select"])
 		p.parseTop(fields["top"])
@@ -256,17 +262,41 @@ func (p *definitionParser) parseTop(field yamlfile.Field) {
 	}
 	fields := field.GetMapping("limit", "by", "order", "collate")
 	d.Kind, d.Limit = KindTop, fields["limit"].Require().ParseInt(1, 1, maxTopLimit)
-	d.isDescending = strings.HasPrefix(yamlfile.ParseChoice(fields["order"], "descending", "descending", "ascending", "desc", "asc"), "desc")
-	fmt.Fprintf(&p.canonical, "top %d %t;", d.Limit, d.isDescending)
+	isDescending := parseDescending(fields["order"], "descending")
+	fmt.Fprintf(&p.canonical, "top %d %t;", d.Limit, isDescending)
 	if fields["by"].IsSet() {
-		d.rank = p.parseExpression(fields["by"])
-		d.rankCollation = cmp.Or(p.parseCollation(fields["collate"]), d.collation)
+		p.addSortField(fields, isDescending)
 		return
 	}
 	for _, name := range []string{"order", "collate"} {
 		if fields[name].IsSet() {
 			fields[name].Fail("needs `by`; without it, rows are in ascending order of their input keys")
 		}
+	}
+}
+
+func parseDescending(field yamlfile.Field, fallback string) bool {
+	return strings.HasPrefix(yamlfile.ParseChoice(field, fallback, "descending", "ascending", "desc", "asc"), "desc")
+}
+
+func (p *definitionParser) addSortField(fields map[string]yamlfile.Field, isDescending bool) {
+	d, added := p.definition, sortField{value: p.parseExpression(fields["by"]), isDescending: isDescending}
+	added.collation = cmp.Or(p.parseCollation(fields["collate"]), d.collation)
+	d.sortFields = append(d.sortFields, added)
+}
+
+func (p *definitionParser) parseOrderBy(field yamlfile.Field) {
+	p.definition.Kind = KindOrdered
+	items := field.ListItems()
+	if field.Node.Kind == yaml.SequenceNode && (len(items) == 0 || len(items) > maxSortFieldCount) {
+		field.Fail("expected 1 to %d sort fields, such as [{by: row.cents}], found %d", maxSortFieldCount, len(items))
+		return
+	}
+	for _, item := range items {
+		fields := item.GetMapping("by", "order", "collate")
+		isDescending := parseDescending(fields["order"], "ascending")
+		fmt.Fprintf(&p.canonical, "order_by %t;", isDescending)
+		p.addSortField(fields, isDescending)
 	}
 }
 

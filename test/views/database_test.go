@@ -12,7 +12,9 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/role/source/postgres"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
@@ -136,12 +138,36 @@ func (d *database) buildView(view *config.View) (built builtView) {
 	return built
 }
 
+func (b builtView) findPipeline(key []byte) *dataflow.Pipeline {
+	slot := keyspace.ComputeSlot(key)
+	return b[slices.IndexFunc(b, func(pipeline *dataflow.Pipeline) bool { return pipeline.Slots.Contains(slot) })]
+}
+
 // readRow returns "" for an absent row.
 func (b builtView) readRow(key string) string {
-	slot := keyspace.ComputeSlot([]byte(key))
-	index := slices.IndexFunc(b, func(pipeline *dataflow.Pipeline) bool { return pipeline.Slots.Contains(slot) })
-	value, _ := b[index].ReadRow(new([]byte), []byte(key))
+	value, _ := b.findPipeline([]byte(key)).ReadRow(new([]byte), []byte(key))
 	return string(value)
+}
+
+// readGroups returns each group of an ordered view that has one of rows, as a JSON array or a failure.
+func (b builtView) readGroups(t *testing.T, rows map[string]string) map[string]string {
+	groups := map[string]string{}
+	for key := range rows {
+		groupKey := strings.TrimSuffix(string(keyspace.AppendPrintableKey(nil, keyspace.GetGroupPrefix([]byte(key)))), "|")
+		prefix := keyspace.AppendGroupPrefix(nil, []byte(groupKey))
+		var values []string
+		err := b.findPipeline([]byte(groupKey)).ScanRows(
+			keyspace.Bounds{Lower: prefix, Upper: keyspace.ComputePrefixEnd(prefix)},
+			func(_, value []byte, _ freshness.CommitIndex) bool {
+				values = append(values, string(value))
+				return true
+			})
+		if groups[groupKey] = "[" + strings.Join(values, ",") + "]"; err != nil {
+			require.IsType(t, lookup.RowFailureError(""), err)
+			groups[groupKey] = string(lookup.EncodeRowFailure(err.Error()))
+		}
+	}
+	return groups
 }
 
 func (b builtView) listRows() map[string]string {

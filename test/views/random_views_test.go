@@ -50,17 +50,25 @@ const (
 )
 
 func TestRandomViewsEqualSQL(t *testing.T) {
+	compareRandomViews(t, *caseCount,
+		"condition", "condition", "condition", "value", "join", "join", "group", "sort", "join to a group")
+}
+
+func TestRandomOrderedViewsEqualSQL(t *testing.T) { compareRandomViews(t, *caseCount/4, orderedKind) }
+
+// compareRandomViews draws the kind of each case from kinds.
+func compareRandomViews(t *testing.T, caseCount int, kinds ...string) {
 	t.Parallel()
 	server := pgtest.StartServer(t, append([]string{"jit = off"}, pgtest.ConnectorSettings...)...)
 	counts, causeCounts := map[string][outcomeCount]int{}, map[string]int{}
-	for first := 0; first < *caseCount; first += casesPerDatabase {
+	for first := 0; first < caseCount; first += casesPerDatabase {
 		t.Run(fmt.Sprint("from case ", first), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(*seed, uint64(first)))
 			server.Execute(generateTables(random))
 			facts, lookups, mappings := generateMappings(random)
 			d := loadDatabase(t, server, mappings)
-			for range min(casesPerDatabase, *caseCount-first) {
-				c := generateCase(random, facts, lookups)
+			for range min(casesPerDatabase, caseCount-first) {
+				c := generateCase(random, facts, lookups, kinds)
 				result, detail := d.compareCase(c)
 				for _, category := range c.listCategories() {
 					categoryCounts := counts[category]
@@ -114,6 +122,9 @@ func (d *database) compareCase(c *viewCase) (result outcome, detail string) {
 	}
 	built := d.buildView(view)
 	actual := built.listRows()
+	if view.IsOrdered() {
+		actual = built.readGroups(d.t, actual)
+	}
 	var expectedGroups []string
 	expected := map[string]string{}
 	for _, row := range d.queryTexts(d.insertInputOrder(c.sql, view)) {

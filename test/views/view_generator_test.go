@@ -10,6 +10,8 @@ import (
 // inputOrderMarker stands, in the SQL of a case, for the IDs of facts in the order of the keys of the view's input.
 const inputOrderMarker = "INPUT_ORDER"
 
+const orderedKind = "order"
+
 // viewCase is the view v, with the views below it and the equivalent query.
 type viewCase struct {
 	kind   string
@@ -34,10 +36,10 @@ func findColumnType(name string) *columnType {
 	return columnTypes[slices.IndexFunc(columnTypes, func(column *columnType) bool { return column.name == name })]
 }
 
-func generateCase(random *rand.Rand, facts, lookups []*mappedTable) *viewCase {
+func generateCase(random *rand.Rand, facts, lookups []*mappedTable, kinds []string) *viewCase {
 	g := &viewGenerator{lookups: lookups, filterSQL: "true"}
 	g.random, g.views = random, map[string]string{}
-	isUntyped := g.hasChance(25)
+	isUntyped := g.hasChance(25) && !slices.Contains(kinds, orderedKind)
 	g.viewCase.isUntyped, g.expressionGenerator.isUntyped = isUntyped, isUntyped
 	g.readFacts(selectRandom(random, facts))
 	if !isUntyped {
@@ -51,15 +53,12 @@ func generateCase(random *rand.Rand, facts, lookups []*mappedTable) *viewCase {
 	if g.isStacked = g.hasChance(25); g.isStacked {
 		g.addLowerProjection()
 	}
-	kinds := map[string]func(){
+	addByKind := map[string]func(){
 		"condition": g.addCondition, "value": g.addValue, "join": g.addJoin, "group": g.addGroup, "sort": g.addSort,
-		"join to a group": g.addJoinToGroup,
+		"join to a group": g.addJoinToGroup, orderedKind: g.addOrder,
 	}
-	g.kind = selectRandom(
-		random,
-		[]string{"condition", "condition", "condition", "value", "join", "join", "group", "sort", "join to a group"},
-	)
-	kinds[g.kind]()
+	g.kind = selectRandom(random, kinds)
+	addByKind[g.kind]()
 	return &g.viewCase
 }
 
@@ -187,6 +186,33 @@ func (g *viewGenerator) addSort() {
 	)
 	g.sql = fmt.Sprintf(`SELECT 'v:all', to_jsonb(ids) FROM (SELECT ARRAY(SELECT id FROM facts WHERE %s AND %s IS NOT NULL
 		ORDER BY %[2]s %s, array_position(%s, id) LIMIT 9) AS ids) WHERE ids <> '{}'`, g.filterSQL, rank.sql, order, inputOrderMarker)
+}
+
+// addOrder sorts a few groups by up to three fields, which can be null.
+func (g *viewGenerator) addOrder() {
+	group := operand{text: "row.id % 2", sql: "id % 2"}
+	if g.hasChance(30) {
+		group = g.generateValue(g.selectFamily(), 1)
+	}
+	if g.hasChance(90) {
+		unordered := []string{"enum", "citext", "bytea", "interval", "money", "inet"}
+		ordered := slices.DeleteFunc(slices.Clone(g.names), func(name operand) bool {
+			return slices.Contains(unordered, name.column.family)
+		})
+		if len(ordered) > 0 {
+			g.names = ordered
+		}
+	}
+	var fields, sqlFields []string
+	for range 1 + g.random.IntN(3) {
+		rank, order := g.generateValue(g.selectFamily(), 1+g.random.IntN(2)), selectRandom(g.random, []string{"asc", "desc"})
+		fields, sqlFields = append(fields, fmt.Sprintf("{by: %q, order: %s}", rank.text, order)),
+			append(sqlFields, rank.sql+" "+order)
+	}
+	key := fmt.Sprintf(selectRandom(g.random, []string{"v:<%s>", "v:{<%s>}", "v:{1}:<%s>"}), group.text)
+	g.addView("v", `key: %q, order_by: [%s], select: row.id`, key, strings.Join(fields, ", "))
+	g.sql = fmt.Sprintf(`SELECT NULL, jsonb_agg(id ORDER BY %s, array_position(%s, id)) FROM facts
+		WHERE %s AND %s IS NOT NULL GROUP BY %[4]s`, strings.Join(sqlFields, ", "), inputOrderMarker, g.filterSQL, group.sql)
 }
 
 // addJoinToGroup selects, for each row, the size of a group and whether the row has the group's extreme value.

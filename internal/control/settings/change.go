@@ -158,6 +158,9 @@ func checkConfigSyntax(cfg *config.Config, clusterVersion version.Cluster) error
 		if view := table.View; clusterVersion == version.Initial && view != nil && !view.IsUntyped && view.SplitsAtFirst() {
 			return fmt.Errorf("view %s has `split`, which needs cluster version %d; "+
 				"first run `freshpath cluster finalize`", view.Name, version.Partitions)
+		} else if clusterVersion < version.Ranges && view != nil && view.IsOrdered() {
+			return fmt.Errorf("view %s has `order_by`, which needs cluster version %d; "+
+				"first run `freshpath cluster finalize`", view.Name, version.Ranges)
 		}
 	}
 	return nil

@@ -220,3 +220,15 @@ func TestSplitNeedsFinalizedUpgrade(t *testing.T) {
 	_, err := change.applyTo(finalized, testVoters)
 	require.NoError(t, err)
 }
+
+func TestOrderByNeedsFinalizedUpgrade(t *testing.T) {
+	change := Change{IsForced: true, ConfigText: new("paths: {all: {tables: [t, v], budget: 5s}}\n" +
+		"views: {v: {from: 't:<id>', order_by: [{by: id}], key: 'v:all'}}")}
+	document := newDocument()
+	document.ClusterVersion = version.Partitions
+	_, err := change.applyTo(document, testVoters)
+	require.ErrorContains(t, err, "first run `freshpath cluster finalize`")
+	document.ClusterVersion = version.Ranges
+	_, err = change.applyTo(document, testVoters)
+	require.NoError(t, err)
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -35,6 +36,8 @@ type dataset struct {
 	// tracker stays at zero until recovery or the first backfill has ended.
 	tracker *freshness.Tracker
 	tail    *change.Tail
+	// lastDeletes is that of pipeline. Its reads take no lock.
+	lastDeletes atomic.Pointer[dataflow.DeleteIndex]
 	// decoded is the scratch memory of splitSegment.
 	decoded []change.Change
 	// checkMemory is called after each change of the memory in metrics. Its error says that the view has been stopped.
@@ -193,6 +196,7 @@ func (d *dataset) replacePipeline(pipeline *dataflow.Pipeline, position freshnes
 	d.metrics.loadingBytes.Store(0)
 	if pipeline != nil {
 		pipeline.CheckProgress = d.recordServingBytes
+		d.lastDeletes.Store(pipeline.GetLastDeletes())
 		d.metrics.outOfMemory.Set(0)
 		d.recordSize()
 	}
@@ -274,6 +278,44 @@ func (d *dataset) visitRows(keys [][]byte, visit func(keyIndex int, value []byte
 		visit(i, value, version)
 	}
 	return nil
+}
+
+// ScanOrdered implements serving.OrderedDataset.
+func (d *dataset) ScanOrdered(
+	bounds keyspace.Bounds, otherKeys [][]byte, visit func(key, value []byte, version freshness.CommitIndex) bool,
+) (freshness.CommitIndex, error) {
+	d.readMutex.RLock()
+	defer d.readMutex.RUnlock()
+	needsMore := true
+	err := d.visitRows(otherKeys, func(keyIndex int, value []byte, version freshness.CommitIndex) {
+		needsMore = needsMore && (version == 0 || visit(otherKeys[keyIndex], value, version))
+	})
+	switch {
+	case err != nil || !needsMore:
+	case d.previousRows != nil:
+		err = d.previousRows.ScanRows(bounds, visit)
+	default:
+		err = d.pipeline.ScanRows(bounds, visit)
+	}
+	return d.position, err
+}
+
+// ScanPartition implements serving.PartitionedDataset.
+func (d *dataset) ScanPartition(
+	prefix []byte, otherKeys [][]byte, visit func(key, value []byte, version freshness.CommitIndex) bool,
+) (freshness.CommitIndex, error) {
+	return d.ScanOrdered(keyspace.Bounds{Lower: prefix, Upper: keyspace.ComputePrefixEnd(prefix)}, otherKeys, visit)
+}
+
+// EstimatePrefixBytes implements serving.PartitionedDataset. It leaves the size to the scan.
+func (d *dataset) EstimatePrefixBytes([]byte) int { return 0 }
+
+// GetLastDelete returns an index at or after the last delete in the slot of key that a finished read has seen.
+func (d *dataset) GetLastDelete(key []byte) freshness.CommitIndex {
+	if deletes := d.lastDeletes.Load(); deletes != nil {
+		return deletes.GetLastDelete(key)
+	}
+	return freshness.MaxCommitIndex
 }
 
 // OpenSnapshot implements stream.Feed. It sorts a copy of the selected keys, without blocking writes.

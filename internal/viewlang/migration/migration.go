@@ -49,7 +49,7 @@ func HasTypedFields(field yamlfile.Field) bool {
 	view := field.Copy(mappingDepth).Node
 	top := findEntry(view, "top")
 	return findEntry(view, "members") != nil || findEntry(view, "collate") != nil || findEntry(view, "split") != nil ||
-		top != nil && findEntry(top, "collate") != nil
+		findEntry(view, "order_by") != nil || top != nil && findEntry(top, "collate") != nil
 }
 
 // MigrateView compiles the view in field, for which viewlang.Parse has reported no error. tables holds the mapped SQL

@@ -87,8 +87,17 @@ func (p *Pipeline) countScope(index freshness.CommitIndex, scope keyScope, sign 
 	}
 	p.scopeChanges = append(p.scopeChanges, scopeChange{scope: scope, sign: sign})
 	if last.failedScopes.addCount(scope, sign) {
-		last.minVersion, p.result.NeedsReset = max(last.minVersion, index), true
+		p.resetSubscribers(index)
 	}
+}
+
+// resetSubscribers ends the validity of every row and absence from before index.
+func (p *Pipeline) resetSubscribers(index freshness.CommitIndex) {
+	last := p.getLastStage()
+	if last.lastDeletes != nil {
+		last.lastDeletes.recordAll(index)
+	}
+	last.minVersion, p.result.NeedsReset = max(last.minVersion, index), true
 }
 
 // cloneAppliedTables returns the last stage as it was at appliedIndex. The stages below it change its scopes

@@ -140,7 +140,7 @@ func (g *groupSet) applyEndedTransactions() {
 // applyChunk applies the deltas of the current transaction so far. It requires that no other has ended.
 func (g *groupSet) applyChunk() {
 	// Nothing reads the changes that a load makes to the last stage.
-	if g.initialOutputs == nil && (g.stage.consumer != nil || !g.stage.pipeline.isLoading) {
+	if g.initialOutputs == nil && g.stage.ordered == nil && (g.stage.consumer != nil || !g.stage.pipeline.isLoading) {
 		g.initialOutputs = map[string][]byte{}
 	}
 	g.prefetchGroups()
@@ -217,6 +217,9 @@ func (g *groupSet) updateGroup(deltas []delta) {
 	if hasChanged || version == 0 {
 		version = g.index
 	}
+	if hasChanged && g.stage.ordered != nil {
+		g.stage.replaceGroupFailure(g.index, outputKey, previousOutput, current.output)
+	}
 	if hasChanged && g.initialOutputs != nil && g.initialOutputs[string(outputKey)] == nil {
 		g.initialOutputs[string(outputKey)] = append([]byte{}, previousOutput...)
 		g.initialOutputBytes += len(outputKey) + len(previousOutput)
@@ -227,7 +230,7 @@ func (g *groupSet) updateGroup(deltas []delta) {
 		g.encoded = current.appendTo(resetSlice(g.encoded))
 		current.output = decodeOutput(row.Put(g.encoded, version))
 	}
-	if hasChanged && g.initialOutputs == nil {
+	if hasChanged && g.initialOutputs == nil && g.stage.ordered == nil {
 		g.stage.emitRow(g.index, outputKey, current.output)
 	}
 }
@@ -267,6 +270,8 @@ func (g *groupSet) updateOutput(current *group, deltas []delta) {
 		g.updateList(current, deltas, failure != nil || isAmbiguous)
 	case viewlang.KindProjection:
 		g.updateProjection(current, outputKey, deltas)
+	case viewlang.KindOrdered:
+		current.output = nil
 	}
 	switch {
 	case failure != nil && current.memberCount > 1:

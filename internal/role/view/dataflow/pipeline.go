@@ -146,7 +146,9 @@ func (p *Pipeline) addStage(
 func (p *Pipeline) getLastStage() *stage { return p.stages[len(p.stages)-1] }
 
 func (p *Pipeline) appendOutput(output *change.Change) {
-	if p.isLoading || p.result.NeedsReset || p.getLastStage().failedScopes.containsKey(output.Key) {
+	// A read of an ordered view finds the failure of its group, whatever a subscriber has received.
+	last := p.getLastStage()
+	if p.isLoading || p.result.NeedsReset || last.ordered == nil && last.failedScopes.containsKey(output.Key) {
 		return
 	}
 	p.result.Output = appendChange(p.result.Output, output, keyspace.ComputeSlot(output.Key))
@@ -309,6 +311,9 @@ func (p *Pipeline) GetMemoryBytes() (byteCount int) {
 		}
 		if s.dependents != nil {
 			byteCount += s.dependents.entries.GetMemoryBytes()
+		}
+		if s.ordered != nil {
+			byteCount += s.ordered.GetMemoryBytes()
 		}
 	}
 	return byteCount + max(0, scratchBytes-uncountedScratchBytes)

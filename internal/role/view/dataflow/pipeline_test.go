@@ -79,6 +79,18 @@ func (h *harness) backfill(state viewtest.State, index freshness.CommitIndex) {
 	h.takeCheckpoint(index)
 }
 
+// injectFault now and then takes a checkpoint, restarts or backfills.
+func (h *harness) injectFault(random *rand.Rand, state viewtest.State, index freshness.CommitIndex) {
+	switch random.IntN(60) {
+	case 0:
+		h.takeCheckpoint(index)
+	case 1:
+		h.restart()
+	case 2:
+		h.backfill(state, index)
+	}
+}
+
 // applyTransaction returns the number of output changes.
 func (h *harness) applyTransaction(t *testing.T, changes change.Batch) int {
 	inputs := slices.Collect(h.selectInputs(changes).All())
@@ -137,16 +149,10 @@ func TestPipelineMatchesEvaluationFromScratch(t *testing.T) {
 			for index := freshness.CommitIndex(2); index < 600; index += 2 {
 				changes := viewtest.GenerateTransaction(random, index)
 				history.AddTransaction(index, changes)
+				state := history.GetState()
 				for _, h := range harnesses {
 					outputCount += h.applyTransaction(t, changes)
-					switch random.IntN(60) {
-					case 0:
-						h.takeCheckpoint(index)
-					case 1:
-						h.restart()
-					case 2:
-						h.backfill(history.GetState(), index)
-					}
+					h.injectFault(random, state, index)
 					h.checkRows(t, history, index)
 				}
 			}

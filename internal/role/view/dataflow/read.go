@@ -9,6 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
+	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
@@ -21,6 +22,9 @@ type stageTables struct {
 	rows *rowtable.Table
 	// outputs maps output keys to groups. It is nil if output rows are derived from rows on each read.
 	outputs *rowtable.Table
+	// ordered is set in an ordered view, whose outputs only find the groups that fail. It holds each row, and the
+	// failure of a group at its prefix. A value follows its version.
+	ordered *sortedmap.Map
 	// failedScopes and tableStatuses are nil below the last stage.
 	failedScopes  failedScopes
 	tableStatuses map[string]change.Change
@@ -55,6 +59,9 @@ func (t *stageTables) readRow(buffer *[]byte, outputKey []byte) (value []byte, v
 	if isStatusKey(outputKey) {
 		status := t.tableStatuses[string(outputKey)]
 		return status.Value, status.Index
+	}
+	if t.ordered != nil {
+		return t.readOrderedRow(outputKey)
 	}
 	if t.failedScopes.containsKey(outputKey) {
 		return t.encodeScopeFailure(), t.minVersion
@@ -117,6 +124,9 @@ func (t *stageTables) cloneTables() stageTables {
 	if t.outputs != nil {
 		clone.outputs = t.outputs.Clone()
 	}
+	if t.ordered != nil {
+		clone.ordered = t.ordered.Clone()
+	}
 	return clone
 }
 
@@ -149,6 +159,10 @@ func (s *Snapshot) ListKeys() iter.Seq[[]byte] {
 			if !yield(status.Key) {
 				return
 			}
+		}
+		if last.ordered != nil {
+			last.ordered.Scan(keyspace.Bounds{}, func(key, _ []byte) bool { return yield(key) })
+			return
 		}
 		tables := last.listTables()
 		var buffer []byte

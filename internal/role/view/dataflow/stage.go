@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
+	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
@@ -41,9 +42,12 @@ type stage struct {
 	// index is that of the transaction that the stage applies, or applied last.
 	index freshness.CommitIndex
 	// scratch backs the contributions and keys of the pending changes.
-	scratch               []byte
-	affectedKeys          [][]byte
-	mappedKey, joinedKeys []byte
+	scratch                   []byte
+	affectedKeys              [][]byte
+	mappedKey, joinedKeys     []byte
+	orderedKeys, orderedValue []byte
+	// lastDeletes is set in an ordered view.
+	lastDeletes *DeleteIndex
 }
 
 func newStage(pipeline *Pipeline, view *config.View, isNeeded func([]byte) bool, emit func(*change.Change)) *stage {
@@ -58,6 +62,10 @@ func newStage(pipeline *Pipeline, view *config.View, isNeeded func([]byte) bool,
 	}
 	if slices.ContainsFunc(view.Joins, func(join viewlang.Join) bool { return join.Mapping == nil }) {
 		s.dependents = &dependentIndex{}
+	}
+	if view.IsOrdered() {
+		s.ordered, s.lastDeletes = &sortedmap.Map{}, &DeleteIndex{}
+		s.lastDeletes.recordAll(pipeline.Index)
 	}
 	if view.OutputMapping == nil {
 		s.outputs = rowtable.New(rand.Uint64())
@@ -247,6 +255,8 @@ func (s *stage) replaceContribution(fromKey []byte, previous, current viewlang.C
 	previous = s.countFailure(previous, -1)
 	switch {
 	case len(previous) == 0 && len(current) == 0:
+	case s.ordered != nil:
+		s.replaceOrderedRow(fromKey, previous, current)
 	case s.groups != nil:
 		s.groups.addDelta(fromKey, previous, true)
 		s.groups.addDelta(fromKey, current, false)

@@ -22,7 +22,7 @@ const (
 	maxBlockLength = 128
 )
 
-// Map is used by one goroutine, also for reads. The zero value is empty.
+// Map is used by one goroutine, except that calls of Scan may run concurrently. The zero value is empty.
 type Map struct {
 	// blocks each have the lower bound of their first leaf. That of the first block is empty.
 	blocks []block
@@ -36,6 +36,8 @@ type Map struct {
 type node[T any] struct {
 	lowerBound separator
 	content    []T
+	// isShared says that a clone reads the content of a leaf, so it must be copied before a write.
+	isShared bool
 }
 
 type (
@@ -74,6 +76,12 @@ func findNode[T any](nodes []node[T], pivot *separator) (index int) {
 	return index
 }
 
+func (m *Map) locateLeaf(key []byte) (blockIndex, leafIndex int) {
+	pivot := newSeparator(key)
+	blockIndex = findNode(m.blocks, &pivot)
+	return blockIndex, findNode(m.blocks[blockIndex].content, &pivot)
+}
+
 // findLeaf sets blockIndex and leafIndex.
 func (m *Map) findLeaf(key []byte) *leaf {
 	if m.blocks == nil {
@@ -81,15 +89,34 @@ func (m *Map) findLeaf(key []byte) *leaf {
 	}
 	pivot, recent := newSeparator(key), m.blocks[m.blockIndex].content[m.leafIndex:]
 	if len(recent) < 2 || pivot.isBefore(&recent[0].lowerBound) || !pivot.isBefore(&recent[1].lowerBound) {
-		m.blockIndex = findNode(m.blocks, &pivot)
-		m.leafIndex = findNode(m.blocks[m.blockIndex].content, &pivot)
+		m.blockIndex, m.leafIndex = m.locateLeaf(key)
 	}
 	return &m.blocks[m.blockIndex].content[m.leafIndex]
 }
 
+func (m *Map) findWritableLeaf(key []byte) *leaf {
+	l := m.findLeaf(key)
+	if l.isShared {
+		l.content, l.isShared = copyEntries(l.content, 0), false
+	}
+	return l
+}
+
+// Clone returns a copy for Scan, which may be read while m is written. The two share their leaves.
+func (m *Map) Clone() *Map {
+	clone := &Map{blocks: slices.Clone(m.blocks)}
+	for i, b := range m.blocks {
+		clone.blocks[i].content = slices.Clone(b.content)
+		for j := range b.content {
+			b.content[j].isShared = true
+		}
+	}
+	return clone
+}
+
 // Put stores copies of key and value.
 func (m *Map) Put(key, value []byte) {
-	l := m.findLeaf(key)
+	l := m.findWritableLeaf(key)
 	m.entryBytes -= len(l.content)
 	l.content = Leaf(l.content).Put(key, value)
 	m.entryBytes += len(l.content)
@@ -126,7 +153,7 @@ func splitLeaf(leaves []leaf, index int) []leaf {
 
 // Delete removes the entry at key, if there is one.
 func (m *Map) Delete(key []byte) {
-	l := m.findLeaf(key)
+	l := m.findWritableLeaf(key)
 	m.entryBytes -= len(l.content)
 	l.content = Leaf(l.content).Delete(key)
 	m.entryBytes += len(l.content)
@@ -158,8 +185,14 @@ type Iterator struct {
 
 // Seek returns an Iterator over the entries whose key is at least start.
 func (m *Map) Seek(start []byte) Iterator {
-	i := Leaf(m.findLeaf(start).content).Seek(start)
-	i.leaves, i.blocks = m.blocks[m.blockIndex].content[m.leafIndex+1:], m.blocks[m.blockIndex+1:]
+	m.findLeaf(start)
+	return m.seekInLeaf(m.blockIndex, m.leafIndex, start)
+}
+
+func (m *Map) seekInLeaf(blockIndex, leafIndex int, start []byte) Iterator {
+	leaves := m.blocks[blockIndex].content[leafIndex:]
+	i := Leaf(leaves[0].content).Seek(start)
+	i.leaves, i.blocks = leaves[1:], m.blocks[blockIndex+1:]
 	return i
 }
 

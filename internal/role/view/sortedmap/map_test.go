@@ -9,12 +9,23 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
+
+func scanEntries(m *Map, bounds keyspace.Bounds) (entries []string) {
+	m.Scan(bounds, func(key, value []byte) bool {
+		entries = append(entries, string(key)+"="+string(value))
+		return true
+	})
+	return entries
+}
 
 func TestMapMatchesSortedSlice(t *testing.T) {
 	random, actual, expected := rand.New(rand.NewPCG(1, 1)), &Map{}, map[string]string{}
 	maxBlockCount := 0
 	for _, deletePercent := range []int{0, 30, 95, 50, 100, 100, 10} {
+		clone, clonedEntries := actual.Clone(), scanEntries(actual, keyspace.Bounds{})
 		for range 10_000 {
 			key := fmt.Sprint(random.IntN(3000))
 			actual.PrefetchKey([]byte(key))
@@ -42,7 +53,13 @@ func TestMapMatchesSortedSlice(t *testing.T) {
 				actualEntries = append(actualEntries, string(key)+"="+string(value))
 			}
 			require.Equal(t, expectedEntries, actualEntries, "prefix=%q", prefix)
+			bounds := keyspace.Bounds{Lower: []byte(prefix), Upper: []byte(prefix + "z")}
+			require.Equal(t, expectedEntries, scanEntries(actual, bounds), "prefix=%q", prefix)
+			slices.Reverse(expectedEntries)
+			bounds.IsReverse = true
+			require.Equal(t, expectedEntries, scanEntries(actual, bounds), "prefix=%q", prefix)
 		}
+		require.Equal(t, clonedEntries, scanEntries(clone, keyspace.Bounds{}))
 		capacity := 0
 		for _, b := range actual.blocks {
 			for _, l := range b.content {
