@@ -24,6 +24,8 @@ type Owner interface {
 type Dataset struct {
 	// Tracker follows the window's end. The stream.Follower advances it.
 	Tracker *freshness.Tracker
+	// HasPartitionsOnlyForPages is set before use in all but one Dataset of a Store. Its keys are then always entries.
+	HasPartitionsOnlyForPages bool
 
 	store *Store
 	owner Owner
@@ -40,6 +42,7 @@ type Dataset struct {
 	// replacedValues is never reset, so each of its arrays is freed with the last change that refers to it.
 	replacedValues lookup.Arena
 	window         window
+	windowOrder    *windowOrder
 	policy         partitionPolicy
 	isClosed       bool
 }
@@ -76,7 +79,7 @@ func (d *Dataset) StartGeneration(position freshness.CommitIndex) {
 	d.store.Lock()
 	defer d.store.Unlock()
 	d.dropPartitions("")
-	d.window = newWindow(position)
+	d.window, d.windowOrder = newWindow(position), nil
 	if d.owner.HasTableStatuses() {
 		d.window.minKnownIndex = position
 	}
@@ -91,6 +94,7 @@ func (d *Dataset) TrimWindow(index freshness.CommitIndex) (isEmpty bool) {
 	for hasDiscarded := true; hasDiscarded; {
 		d.store.Lock()
 		hasDiscarded, isEmpty = d.window.discardThrough(index), d.window.byteCount == 0
+		d.releaseWindowOrder()
 		d.store.Unlock()
 	}
 	return isEmpty

@@ -22,6 +22,8 @@ type trackedPartition struct {
 	prefix   string
 	rows     atomic.Pointer[partition.Rows]
 	readKeys keySketch
+	// pageBytes is the cost of the pages that were read in the time of readKeys.
+	pageBytes atomic.Int64
 	// usage is guarded by the Store's lock.
 	usage partitionUsage
 }

@@ -3,7 +3,6 @@ package rowcache
 import (
 	"errors"
 	"fmt"
-	"sort"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
@@ -20,11 +19,14 @@ var errNoMemory = errors.New("the partition does not fit into the memory")
 // of the reply, calls InstallTransfer, and in any case calls End.
 type PartitionLoad struct {
 	Request partition.Request
+	// IsRebuild says that the partition is complete but lacks an order, so the Dataset's CopyPartition can answer.
+	IsRebuild bool
 
 	dataset    *Dataset
 	tracked    *trackedPartition
 	generation uint32
 	score      float64
+	needsOrder bool
 }
 
 // BeginPartitionLoad accepts up to info.ByteCount bytes. It returns nil if the partition is complete or being loaded,
@@ -40,13 +42,14 @@ func (d *Dataset) BeginPartitionLoad(info PartitionInfo) *PartitionLoad {
 	if tracked == nil {
 		tracked = d.trackPartition(info.Prefix)
 	}
-	if tracked.usage.isLoading || tracked.rows.Load() != nil {
+	if tracked.usage.isLoading || tracked.rows.Load() != nil && !tracked.lacksOrder() {
 		return nil
 	}
 	tracked.usage.isLoading, tracked.usage.retryRound = true, d.policy.round+retryRoundCount
 	return &PartitionLoad{
 		Request: partition.Request{Prefix: info.Prefix, MaxBytes: maxBytes},
 		dataset: d, tracked: tracked, generation: d.generation.Load(), score: info.Score,
+		IsRebuild: tracked.lacksOrder(), needsOrder: tracked.usage.needsOrder,
 	}
 }
 
@@ -65,6 +68,9 @@ func (l *PartitionLoad) InstallTransfer(transfer *partition.Transfer) error {
 		return err
 	}
 	rows, err := transfer.BuildRows(&store.allocator, l.Request.Prefix, l.generation)
+	if err == nil && l.needsOrder {
+		rows.BuildOrder()
+	}
 	store.Lock()
 	defer store.Unlock()
 	if err != nil {
@@ -78,10 +84,17 @@ func (l *PartitionLoad) InstallTransfer(transfer *partition.Transfer) error {
 		return err
 	}
 	l.dataset.RecordBlockedViews(&lookup.Answer{AsOf: transfer.Index, BlockedViews: transfer.BlockedViews})
-	l.tracked.rows.Store(rows)
+	if previous := l.tracked.rows.Swap(rows); previous != nil {
+		store.addPartitionBytes(-previous.GetBytes())
+		previous.Free()
+	} else {
+		store.partitionCount.Add(1)
+		l.dataset.policy.completeCount++
+	}
 	l.dataset.recordInstallation(l.tracked, l.score)
-	store.partitionCount.Add(1)
-	store.Table.IsObsolete = func(key []byte) bool { return l.dataset.findRows(key) != nil }
+	if !l.dataset.HasPartitionsOnlyForPages {
+		store.Table.IsObsolete = func(key []byte) bool { return l.dataset.findRows(key) != nil }
+	}
 	return nil
 }
 
@@ -125,8 +138,7 @@ func (l *PartitionLoad) checkTransfer(transfer *partition.Transfer) error {
 // releases between steps.
 func (l *PartitionLoad) joinStream(transfer *partition.Transfer, rows *partition.Rows) (*partition.Rows, error) {
 	store, w := l.dataset.store, &l.dataset.window
-	isLater := func(i int) bool { return w.getChange(w.first+i).index > transfer.Index }
-	for number := w.first + sort.Search(w.end-w.first, isLater); ; {
+	for number := w.findFirstAfter(transfer.Index); ; {
 		if err := l.checkTransfer(transfer); err != nil {
 			return rows, err
 		}

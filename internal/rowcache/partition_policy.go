@@ -23,6 +23,8 @@ const (
 
 	// entryOverheadBytes is the header of an entry with its share of the index.
 	entryOverheadBytes = 36
+	// A page that is not in memory costs as much as entries for its bytes and pageFillBytes, of pageEntryBytes each.
+	pageFillBytes, pageEntryBytes = 2 << 10, 256
 	// minPartitionBytes is one page.
 	minPartitionBytes = 4 << 10
 	// A partition is measured from its minTrackedMissCount-th miss on. Those that are not complete are limited to one
@@ -40,6 +42,8 @@ type partitionUsage struct {
 	// missCount and missedBytes sum up its missed entries, and decay by half with each measurement.
 	missCount, missedBytes float64
 	isLoading              bool
+	// needsOrder says that a page of the partition has missed.
+	needsOrder bool
 	// minBytes is its size as far as that is known.
 	minBytes int
 	// score is that of its load or of its last whole measurement.
@@ -50,7 +54,7 @@ type partitionUsage struct {
 
 // partitionPolicy is guarded by the Store's lock.
 type partitionPolicy struct {
-	round int
+	round, completeCount int
 	// missCounters finds the prefixes that miss often. Another prefix decrements a counter, and takes it at zero.
 	missCounters *[missCounterCount]missCounter
 }
@@ -64,6 +68,18 @@ func (d *Dataset) RecordMiss(key, value []byte, mayBeComplete bool) (needsPlan b
 	if !mayBeComplete {
 		return false
 	}
+	if tracked := d.trackMissedPartition(key); tracked != nil {
+		tracked.usage.recordMisses(d.policy.round, 1, entryOverheadBytes+len(key)+len(value))
+	}
+	return !d.partitions.isEmpty()
+}
+
+func (u *partitionUsage) recordMisses(round, missCount, byteCount int) {
+	u.missCount, u.missedBytes, u.missedRound = u.missCount+float64(missCount), u.missedBytes+float64(byteCount), round+1
+}
+
+// trackMissedPartition returns the partition of key, or nil if it is not measured yet.
+func (d *Dataset) trackMissedPartition(key []byte) *trackedPartition {
 	tracked := d.partitions.findPartition(key)
 	if tracked == nil {
 		id := identifyPrefix(key)
@@ -72,13 +88,11 @@ func (d *Dataset) RecordMiss(key, value []byte, mayBeComplete bool) (needsPlan b
 			tracked = d.trackPartition(string(key[:id.length]))
 		}
 	}
-	if tracked != nil {
-		usage := &tracked.usage
-		usage.missCount, usage.missedRound = usage.missCount+1, d.policy.round+1
-		usage.missedBytes += float64(entryOverheadBytes + len(key) + len(value))
-	}
-	return !d.partitions.isEmpty()
+	return tracked
 }
+
+// HasPartitions reports whether PlanPartitions has something to review. It takes no lock.
+func (d *Dataset) HasPartitions() bool { return !d.partitions.isEmpty() }
 
 // countUntrackedMiss reports whether a prefix has had minTrackedMissCount misses.
 func (d *Dataset) countUntrackedMiss(id prefixID) bool {
@@ -96,7 +110,7 @@ func (d *Dataset) countUntrackedMiss(id prefixID) bool {
 }
 
 func (d *Dataset) countCandidates() int {
-	return d.partitions.count - int(d.store.partitionCount.Load())
+	return d.partitions.count - d.policy.completeCount
 }
 
 func (s *Store) getMaxCandidateCount() int {
@@ -123,6 +137,18 @@ func (d *Dataset) restartMeasurement(tracked *trackedPartition) {
 	usage.startedAt = d.store.missCount
 	usage.missCount, usage.missedBytes = usage.missCount/2, usage.missedBytes/2
 	tracked.readKeys.clearKeys()
+	tracked.pageBytes.Store(0)
+}
+
+// estimateReadBytes returns the memory that entries of entryBytes would take for the reads of the measurement so far.
+func (p *trackedPartition) estimateReadBytes(entryBytes float64) float64 {
+	return p.readKeys.estimateCount()*entryBytes + float64(p.pageBytes.Load())
+}
+
+// lacksOrder reports whether the partition is complete, but must be built again for its pages.
+func (p *trackedPartition) lacksOrder() bool {
+	rows := p.rows.Load()
+	return rows != nil && p.usage.needsOrder && !rows.IsOrdered()
 }
 
 // countHorizons returns the length of the partition's measurement so far, for entries of entryBytes.
@@ -139,7 +165,10 @@ func (d *Dataset) PlanPartitions() (planned []PartitionInfo) {
 	d.policy.round++
 	var failed []PartitionInfo
 	for tracked := range d.partitions.iteratePartitions() {
-		if tracked.rows.Load() != nil {
+		if usage := &tracked.usage; tracked.lacksOrder() && !usage.isLoading && d.policy.round >= usage.retryRound &&
+			usage.missedRound == d.policy.round {
+			planned = append(planned, PartitionInfo{tracked.prefix, 2 * tracked.rows.Load().GetBytes(), usage.score})
+		} else if tracked.rows.Load() != nil {
 			failed = d.reviewCompletePartition(tracked, failed)
 		} else if !tracked.usage.isLoading {
 			planned = d.reviewCandidate(tracked, planned)
@@ -166,7 +195,7 @@ func (d *Dataset) reviewCompletePartition(tracked *trackedPartition, failed []Pa
 		return failed
 	}
 	usage.minBytes = rows.GetBytes()
-	readBytes := tracked.readKeys.estimateCount() * entryBytes * keptHorizonCount / horizonCount
+	readBytes := tracked.estimateReadBytes(entryBytes) * keptHorizonCount / horizonCount
 	usage.score = readBytes / float64(usage.minBytes)
 	d.restartMeasurement(tracked)
 	if usage.score >= minKeptScore {
@@ -186,7 +215,7 @@ func (d *Dataset) reviewCandidate(tracked *trackedPartition, planned []Partition
 	if !hasNewMiss && horizonCount < 1 {
 		return planned
 	}
-	readBytes := tracked.readKeys.estimateCount() * entryBytes / max(1, horizonCount)
+	readBytes := tracked.estimateReadBytes(entryBytes) / max(1, horizonCount)
 	idleBytes := store.maxBytes/2 - int(store.GetStatistics().ResidentBytes)
 	maxBytes := max(int(readBytes/minLoadScore), min(int(readBytes/minIdleMemoryScore), idleBytes))
 	maxBytes = min(maxBytes, store.getTableLimit()/2, store.computePartitionRoom(), store.getMaxPartitionBytes())

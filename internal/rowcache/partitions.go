@@ -48,6 +48,13 @@ func (d *Dataset) ClosePartitions() {
 	d.dropPartitions("")
 }
 
+// DropPartitions frees the complete partitions.
+func (d *Dataset) DropPartitions() {
+	d.store.Lock()
+	defer d.store.Unlock()
+	d.dropPartitions("")
+}
+
 // CopyPartition answers request from a complete partition.
 func (d *Dataset) CopyPartition(request partition.Request) (*partition.Transfer, error) {
 	d.store.Lock()
@@ -81,9 +88,9 @@ func (d *Dataset) CopyPartition(request partition.Request) (*partition.Transfer,
 // IsPartitionComplete reports whether d holds every row of the partition of key.
 func (d *Dataset) IsPartitionComplete(key []byte) bool { return d.findRows(key) != nil }
 
-// findRows returns nil unless the partition of key is complete.
+// findRows returns nil unless the partition of key is complete, and answers keys.
 func (d *Dataset) findRows(key []byte) *partition.Rows {
-	if tracked := d.partitions.findPartition(key); tracked != nil {
+	if tracked := d.partitions.findPartition(key); tracked != nil && !d.HasPartitionsOnlyForPages {
 		return tracked.rows.Load()
 	}
 	return nil
@@ -123,6 +130,7 @@ func (d *Dataset) dropPartition(tracked *trackedPartition) {
 		rows.Free()
 		d.store.addPartitionBytes(-byteCount)
 		d.store.partitionCount.Add(-1)
+		d.policy.completeCount--
 		if !d.isClosed {
 			d.store.droppedPartitionCount.Add(1)
 		}

@@ -21,13 +21,23 @@ const pageHasMore = 1
 // HasMore reports whether the range has rows after those of p, which then has at least one.
 func (p Page) HasMore() bool { return len(p) > 0 && p[0] == pageHasMore }
 
-// IterateRows yields the rows in the order of the range. They alias p. It stops at a malformed one.
+// PageRows are the encoded rows of a Page, in the order of the range.
+type PageRows []byte
+
+// GetRows returns a result that aliases p.
+func (p Page) GetRows() PageRows { return PageRows(p[min(1, len(p)):]) }
+
+// CutRow returns the first row, which aliases r, and the others. A malformed row ends them.
+func (r PageRows) CutRow() (row PageRow, rest PageRows, isFound bool) {
+	decoder := codec.NewDecoder(r)
+	row.Suffix, row.Value, row.Version = decoder.ReadBytes(), decoder.ReadBytes(), readIndex(&decoder)
+	return row, decoder.GetRemaining(), !decoder.IsMalformed()
+}
+
+// IterateRows yields each result of CutRow.
 func (p Page) IterateRows(yield func(PageRow) bool) {
-	for decoder := codec.NewDecoder(p[min(1, len(p)):]); len(decoder.GetRemaining()) > 0; {
-		row := PageRow{Suffix: decoder.ReadBytes(), Value: decoder.ReadBytes(), Version: readIndex(&decoder)}
-		if decoder.IsMalformed() || !yield(row) {
-			return
-		}
+	for row, rest, isFound := p.GetRows().CutRow(); isFound && yield(row); {
+		row, rest, isFound = rest.CutRow()
 	}
 }
 
@@ -35,9 +45,9 @@ func (p Page) IterateRows(yield func(PageRow) bool) {
 type PageBuilder struct {
 	page            Page
 	limit, maxBytes int
-	// RowCount is the number of rows so far, and MaxVersion the highest of their versions.
-	RowCount   int
-	MaxVersion freshness.CommitIndex
+	RowCount        int
+	// HasFailedRow says that a value is from EncodeRowFailure, if its table's values are JSON.
+	HasFailedRow bool
 }
 
 // Reset starts an empty page of r, and keeps the memory.
@@ -53,13 +63,18 @@ func (b *PageBuilder) IsFull() bool {
 // AddRow takes the next row of the range. If the page is full, it only records that there are more and returns false.
 func (b *PageBuilder) AddRow(suffix, value []byte, version freshness.CommitIndex) bool {
 	if b.IsFull() {
-		b.page[0] = pageHasMore
+		b.MarkMore()
+		// The row can be a staged one that does not exist yet.
+		b.HasFailedRow = b.HasFailedRow || isRowFailure(value)
 		return false
 	}
 	b.page = codec.AppendUint(codec.AppendBytes(codec.AppendBytes(b.page, suffix), value), version)
-	b.RowCount, b.MaxVersion = b.RowCount+1, max(b.MaxVersion, version)
+	b.RowCount, b.HasFailedRow = b.RowCount+1, b.HasFailedRow || isRowFailure(value)
 	return true
 }
+
+// MarkMore records that the range has rows after those of the page.
+func (b *PageBuilder) MarkMore() { b.page[0] = pageHasMore }
 
 // GetPage returns a result that is valid until Reset.
 func (b *PageBuilder) GetPage() Page { return b.page }

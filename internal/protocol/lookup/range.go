@@ -3,6 +3,7 @@ package lookup
 import (
 	"bytes"
 	"cmp"
+	"errors"
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -16,6 +17,9 @@ const (
 	// MaxPageBytes is the default of Range.MaxBytes.
 	MaxPageBytes = 4 << 20
 )
+
+// ErrNoRanges rejects a range read before the cluster version version.Ranges.
+var ErrNoRanges = errors.New("range reads need every node at this release; then run `freshpath cluster finalize`")
 
 // Range in a RequestHeader turns a read of keys into a read of pages. The Key of each item is then a prefix that
 // includes a hash tag. Its Answer is found, and has a Page as its Value. Floor, as-of, age, validity interval and
@@ -34,6 +38,9 @@ type Range struct {
 
 // IsSet reports whether r is that of a range read.
 func (r *Range) IsSet() bool { return r.Limit != 0 }
+
+// CountRows returns the most rows that a read of keyCount keys with r returns.
+func (r *Range) CountRows(keyCount int) int { return keyCount * max(1, r.Limit) }
 
 // GetMaxBytes applies the default of MaxBytes.
 func (r *Range) GetMaxBytes() int { return cmp.Or(r.MaxBytes, MaxPageBytes) }

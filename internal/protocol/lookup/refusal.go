@@ -56,10 +56,14 @@ func EncodeRowFailure(cause string) []byte { return []byte(rowFailureMarker + ca
 
 // DecodeRowFailure reports whether value, of a table whose values are JSON, is from EncodeRowFailure.
 func DecodeRowFailure(value []byte) (cause string, isFailure bool) {
-	if len(value) < len(rowFailureMarker) || string(value[:len(rowFailureMarker)]) != rowFailureMarker {
+	if !isRowFailure(value) {
 		return "", false
 	}
 	return string(value[len(rowFailureMarker):]), true
+}
+
+func isRowFailure(value []byte) bool {
+	return len(value) >= len(rowFailureMarker) && string(value[:len(rowFailureMarker)]) == rowFailureMarker
 }
 
 // DescribeTableRefusal returns the reason for refusing a key because the status row of table holds cause.

@@ -105,5 +105,8 @@ func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount i
 		header.Settings.Config = fields.GetUint(tagConfigVersion)
 		header.Settings.Credentials = fields.GetUint(tagCredentialsVersion)
 	}
+	if header.Range.IsSet() && (header.IsPinned || header.InputsOf != "") {
+		decoder.MarkMalformed()
+	}
 	return header, int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys))
 }

@@ -18,4 +18,5 @@ const (
 	MixedSnapshots     Control = "mixed-snapshots"
 	FalseAbsences      Control = "false-absences"
 	UnjoinedPartitions Control = "unjoined-partitions"
+	OmittedPageRows    Control = "omitted-page-rows"
 )

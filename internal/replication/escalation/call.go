@@ -70,7 +70,8 @@ func (c *call) lacksKey(key readKey) bool {
 func (c *Client) addToCall(l *link, r *read, now time.Time) *call {
 	kind := l.computeCallKind(r)
 	unsent := l.unsentCalls[kind]
-	if unsent == nil || r.isExclusive || len(unsent.keys)+len(r.keys) > min(maxMergedKeyCount, c.computeMemberShare()/burstDivisor) {
+	if unsent == nil || r.isExclusive ||
+		r.countTokens(len(unsent.keys)+len(r.keys)) > min(maxMergedKeyCount, c.computeMemberShare()/burstDivisor) {
 		unsent = &call{kind: kind, keyIndexes: map[string]int{}, pacedKeyCounts: map[*classDemand]int{}, done: make(chan struct{})}
 	}
 	keyCounts := r.countKeysByClass(unsent.lacksKey)
@@ -96,7 +97,7 @@ func (c *Client) addToCall(l *link, r *read, now time.Time) *call {
 			unsent.keyIndexes[name], unsent.keys, l.callsByKey[name] = len(unsent.keys), append(unsent.keys, name), unsent
 		}
 	}
-	c.sentCount.Add(float64(len(unsent.keys) - previousCount))
+	c.sentCount.Add(float64(r.countTokens(len(unsent.keys) - previousCount)))
 	c.coalescedCount.Add(float64(len(r.keys) - (len(unsent.keys) - previousCount)))
 	unsent.floor = max(unsent.floor, r.floor)
 	if unsent.id == 0 {

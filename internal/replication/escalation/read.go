@@ -98,7 +98,7 @@ func newRead(cfg *config.Config, batch *lookup.Batch, itemIndexes []int) *read {
 	r := &read{maxAge: freshness.UnknownAge, keys: make([]readKey, 0, len(itemIndexes))}
 	r.kind.header = lookup.RequestHeader{
 		Budget: batch.Budget, Reserve: batch.Reserve, RequiresFresh: batch.RequiresFresh, HasLowPriority: batch.HasLowPriority, InputsOf: batch.InputsOf,
-		Settings: batch.Settings,
+		Settings: batch.Settings, Range: batch.Range,
 	}
 	view := cfg.FindTable([]byte(batch.InputsOf))
 	for _, i := range itemIndexes {
@@ -123,11 +123,14 @@ func newRead(cfg *config.Config, batch *lookup.Batch, itemIndexes []int) *read {
 	return r
 }
 
+// countTokens returns what keyCount keys of r cost: one token for each row that they may return.
+func (r *read) countTokens(keyCount int) int { return r.kind.header.Range.CountRows(keyCount) }
+
 func (r *read) countKeysByClass(isCounted func(readKey) bool) map[string]int {
 	counts := map[string]int{}
 	for _, key := range r.keys {
 		if isCounted(key) {
-			counts[key.class]++
+			counts[key.class] += r.countTokens(1)
 		}
 	}
 	return counts
@@ -179,7 +182,7 @@ func (c *Client) joinCall(r *read) (joined *call, granted <-chan struct{}, refus
 		return nil, nil, refusal{code: lookup.CodeUnavailable, reason: ReasonNoMember}
 	}
 	// One member answers all keys, so a read above its share can never be served.
-	if len(r.keys) <= c.computeMemberShare() || negativecontrol.IsEnabled(negativecontrol.NoEscalationCap) {
+	if r.countTokens(len(r.keys)) <= c.computeMemberShare() || negativecontrol.IsEnabled(negativecontrol.NoEscalationCap) {
 		if joined = c.selectCall(links, r, now); joined != nil {
 			return joined, nil, refusal{}
 		}

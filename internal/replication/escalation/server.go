@@ -250,8 +250,9 @@ func (s *Server) admitRead(h *holder, batch *lookup.Batch) error {
 	receivedAt := s.env.Clock.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.peak.recordArrivals(len(batch.Items), receivedAt)
-	if !s.ledger.spendTokens(&h.account, len(batch.Items), receivedAt) && !negativecontrol.IsEnabled(negativecontrol.NoEscalationCap) {
+	rowCount := batch.Range.CountRows(len(batch.Items))
+	s.peak.recordArrivals(rowCount, receivedAt)
+	if !s.ledger.spendTokens(&h.account, rowCount, receivedAt) && !negativecontrol.IsEnabled(negativecontrol.NoEscalationCap) {
 		return errNoToken
 	}
 	return nil
@@ -265,7 +266,7 @@ func (s *Server) countArrivals(batch *lookup.Batch) {
 		if table, err := cfg.ResolveKey(batch.Items[i].Key); err == nil {
 			label = table.Path.Name
 		}
-		counts[label]++
+		counts[label] += batch.Range.CountRows(1)
 	}
 	for label, count := range counts {
 		s.arrivals.WithLabelValues(label).Add(float64(count))

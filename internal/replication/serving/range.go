@@ -1,16 +1,74 @@
 package serving
 
 import (
+	"bytes"
+	"fmt"
+	"slices"
+
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 )
 
 // OrderedDataset is a Dataset that can read rows in key order. A Reader answers range reads from it.
 type OrderedDataset interface {
-	// ScanRange passes the existing rows of otherKeys to visit, and then those within bounds in their order, until
+	// ScanOrdered passes the existing rows of otherKeys to visit, and then those within bounds in their order, until
 	// visit returns false. It returns the index of all of them, which is no lower than the Tracker's position. The keys
 	// within bounds are of one partition. key and value are valid during the call.
-	ScanRange(
+	ScanOrdered(
 		bounds keyspace.Bounds, otherKeys [][]byte, visit func(key, value []byte, version freshness.CommitIndex) bool,
 	) (freshness.CommitIndex, error)
+}
+
+// readPages is Dataset.ReadRows for a range read. Each page has its own index, so it stamps the items itself.
+func (g *keyGroup) readPages(batch *lookup.Batch, progress *freshness.Progress) {
+	ordered, isOrdered := g.dataset.(OrderedDataset)
+	for _, i := range g.itemIndexes {
+		item := &batch.Items[i]
+		if !isOrdered || progress.Position == 0 || keyspace.GetPartitionPrefix(item.Key) == nil {
+			item.Refuse(fmt.Sprintf("the node cannot read the range of prefix=%.80q", item.Key))
+			continue
+		}
+		page, asOf, err := g.scanPage(ordered, item, &batch.Range)
+		switch {
+		case err != nil:
+			item.Refuse(err.Error())
+		case asOf < item.Floor:
+			refuseFloor(item, asOf)
+		case batch.Arena.ReserveValue(&item.Answer, len(page)):
+			item.State, item.Found, item.Value, item.Moment = lookup.StateAnswered, true, page, progress.Newest.Moment
+			item.Version = max(item.Version, findLastDelete(g.dataset, item.Key, asOf))
+			stampItem(g.dataset, item, asOf)
+			g.applyStatuses(item)
+		}
+	}
+}
+
+// scanPage resolves each row as applyStatuses does a key. It sets item.Version to the last change that it has passed.
+func (g *keyGroup) scanPage(
+	dataset OrderedDataset, item *lookup.Item, selected *lookup.Range,
+) (lookup.Page, freshness.CommitIndex, error) {
+	var page lookup.PageBuilder
+	page.Reset(selected)
+	statusKeys, own := g.keys[len(g.itemIndexes):], &tablestatus.Status{}
+	for i := range g.statuses {
+		if g.statuses[i] = (tableStatus{table: g.statuses[i].table}); g.config != nil &&
+			g.statuses[i].table == string(keyspace.GetTable(item.Key)) {
+			own = &g.statuses[i].Status
+		}
+	}
+	addRow := func(key, value []byte, version freshness.CommitIndex) bool {
+		if !bytes.HasPrefix(key, item.Key) {
+			position := slices.IndexFunc(statusKeys, func(other []byte) bool { return bytes.Equal(other, key) })
+			return g.recordStatus(len(g.itemIndexes)+position, value, version)
+		}
+		row := own.ResolveForCache(tablestatus.Row{Value: value, IsFound: true, Version: version})
+		if item.Version = max(item.Version, row.Version); own.LastValid.IsIntact {
+			row.Version = min(row.Version, own.LastValid.Through)
+		}
+		return !row.IsFound || page.AddRow(key[len(item.Key):], row.Value, row.Version)
+	}
+	asOf, err := dataset.ScanOrdered(selected.ComputeBounds(item.Key), statusKeys, addRow)
+	return page.GetPage(), asOf, err
 }

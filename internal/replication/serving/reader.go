@@ -57,14 +57,24 @@ type deletingDataset interface {
 	GetLastDelete(key []byte) freshness.CommitIndex
 }
 
+// findLastDelete returns an index since which the keys of key's partition that are absent at asOf have been so.
+func findLastDelete(dataset Dataset, key []byte, asOf freshness.CommitIndex) freshness.CommitIndex {
+	if deletes, isKnown := dataset.(deletingDataset); isKnown {
+		return min(asOf, max(1, deletes.GetLastDelete(key)))
+	}
+	return asOf
+}
+
+func refuseFloor(item *lookup.Item, asOf freshness.CommitIndex) {
+	reason := fmt.Sprintf("as_of=%d is below the session's floor=%d", asOf, item.Floor)
+	item.RefuseWithCode(lookup.CodeFloorNotReached, reason)
+}
+
 // stampItem completes an item that was read from dataset at asOf.
 func stampItem(dataset Dataset, item *lookup.Item, asOf freshness.CommitIndex) {
 	item.ValidFrom, item.AsOf, item.ValidThrough = item.Version, asOf, asOf
 	if !item.Found {
-		item.ValidFrom = asOf
-		if deletes, isKnown := dataset.(deletingDataset); isKnown {
-			item.ValidFrom = min(asOf, max(1, deletes.GetLastDelete(item.Key)))
-		}
+		item.ValidFrom = findLastDelete(dataset, item.Key, asOf)
 	}
 	item.ValidFrom = max(item.ValidFrom, dataset.GetTracker().GetLineage().ComputeMinValidFrom(asOf))
 }
@@ -163,7 +173,7 @@ func (r *Reader) ReadResident(batch *lookup.Batch) (isComplete bool) {
 	pendingCount := 0
 	r.visitGroups(batch, func(group *keyGroup) {
 		pendingCount += len(group.itemIndexes)
-		if cached, isCached := group.dataset.(CachedDataset); isCached {
+		if cached, isCached := group.dataset.(CachedDataset); isCached && !batch.Range.IsSet() {
 			pendingCount -= readCachedRows(cached, batch, group)
 		}
 	})
@@ -245,6 +255,10 @@ func (r *Reader) readDataset(ctx context.Context, batch *lookup.Batch, group *ke
 	}
 
 	progress := dataset.GetTracker().Load()
+	if batch.Range.IsSet() {
+		group.readPages(batch, progress)
+		return
+	}
 	valueBytes := 0
 	asOf, err := dataset.ReadRows(group.keys, func(position int, value []byte, version freshness.CommitIndex) {
 		if group.recordStatus(position, value, version) || group.isSkipped(position) {
@@ -267,7 +281,7 @@ func (r *Reader) readDataset(ctx context.Context, batch *lookup.Batch, group *ke
 		case progress.Position == 0:
 			item.Refuse("the node has no data yet")
 		case asOf < item.Floor:
-			item.RefuseWithCode(lookup.CodeFloorNotReached, fmt.Sprintf("as_of=%d is below the session's floor=%d", asOf, item.Floor))
+			refuseFloor(item, asOf)
 		default:
 			item.State, item.Moment = lookup.StateAnswered, progress.Newest.Moment
 			stampItem(dataset, item, asOf)

@@ -30,7 +30,8 @@ type dataset struct {
 	budget    atomic.Int64
 	survey    peerSurvey
 	// planSignals follows the misses that can change the choice of complete partitions.
-	planSignals chan struct{}
+	planSignals   chan struct{}
+	pageFillCount atomic.Int32
 	// isStarted belongs to the goroutine of Cache.Run.
 	isStarted bool
 
@@ -46,6 +47,7 @@ type dataset struct {
 func newDataset(c *Cache, s *store, request stream.Request, view *config.View) *dataset {
 	d := &dataset{cache: c, store: s, request: request, view: view, floors: floorQueue{added: make(chan struct{}, 1)}}
 	d.rows = rowcache.NewDataset(s.Store, d)
+	d.rows.HasPartitionsOnlyForPages = view != nil
 	d.largeCalls, d.survey, d.planSignals = map[string]*largeCall{}, newPeerSurvey(), make(chan struct{}, 1)
 	d.ctx, d.cancel = context.WithCancel(c.ctx)
 	// Cache.SendFills no longer reaches a dataset that has left the layout.

@@ -11,7 +11,7 @@ import (
 func (t *tableRead) escalateKeys() {
 	p, d := t.parent, t.route.dataset
 	batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{
-		Budget: t.limits.Budget, Timeout: p.computeTimeout(), InputsOf: p.batch.InputsOf,
+		Budget: t.limits.Budget, Timeout: p.computeTimeout(), InputsOf: p.batch.InputsOf, Range: p.batch.Range,
 	}}
 	batch.HasLowPriority = t.limits.Budget < t.route.Path.Limits.Budget && t.progress.ComputeAge(t.now) <= t.route.Path.Limits.Budget/2
 	batch.Settings = t.settings
@@ -51,6 +51,13 @@ func (t *tableRead) escalateKeys() {
 	d.store.Lock()
 	for i, task := range tasks {
 		answer := &batch.Items[i].Answer
+		if t.isRange {
+			if answer.State == lookup.StateAnswered {
+				t.pageParts = nil
+			}
+			t.acceptPart(task, pagePart{selected: batch.Range, Answer: *answer}, false)
+			continue
+		}
 		entry, isCovered := d.coverAnswer(task.hash, &batch.Items[i])
 		task.acceptAnswer(answer, &entry, isCovered)
 		if isCovered && (entry.ValidFrom <= d.rows.GetPosition() || t.isEscalatedByAll(task.item.Key)) {

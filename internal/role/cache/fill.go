@@ -168,14 +168,19 @@ func (f *fillCall) recordOutcome() (isRepeated bool) {
 	return queue.answeredAt > f.sentAt && now.Sub(f.sentAt) >= fillTimeout
 }
 
-// storeFill is coverAnswer for the reply to a fill, and stores its entry if it can. The caller holds the store's lock.
-func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, streamMoment freshness.Moment) (entrytable.Entry, bool) {
+// limitFill removes from the reply to a fill what does not hold for its readers.
+func (d *dataset) limitFill(item *lookup.Item, streamMoment freshness.Moment) {
 	if item.Code == lookup.CodeDeadlineExceeded {
 		// That deadline was the fill's, and the read may have time left.
 		item.Code = lookup.CodeUnavailable
 	}
 	// Only a subscription can tell that an upstream's clock stood still, or that a watermark is of later settings.
 	item.Moment = min(d.cache.env.FilterMoment(item.Moment).GetNominal(), streamMoment).MarkUnverified()
+}
+
+// storeFill is coverAnswer for the reply to a fill, and stores its entry if it can. The caller holds the store's lock.
+func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, streamMoment freshness.Moment) (entrytable.Entry, bool) {
+	d.limitFill(item, streamMoment)
 	entry, isCovered := d.coverAnswer(hash, item)
 	if !isCovered {
 		item.Moment = max(item.Moment, d.findVerifiedMoment(item.AsOf))

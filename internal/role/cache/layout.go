@@ -70,6 +70,9 @@ func (r *tableRoute) hasKey(key []byte) bool {
 // findTableRoute returns the route of item's key in batch, or marks the item invalid and returns nil.
 func (l *layout) findTableRoute(batch *lookup.Batch, item *lookup.Item) *tableRoute {
 	table, err := l.config.ResolveKey(item.Key)
+	if err == nil && !batch.Range.IsSet() {
+		err = table.CheckKeyRead()
+	}
 	if err == nil && batch.InputsOf == "" {
 		return &l.tables[table.Index]
 	}

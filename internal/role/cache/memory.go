@@ -59,6 +59,9 @@ func (d *dataset) startResize(maxBytes int64) bool {
 	s.Lock()
 	s.maxWindowBytes = int(max(entryBytes, minWindowBytes))
 	s.Unlock()
+	for _, view := range d.cache.layout.Load().datasets[1:] {
+		view.rows.DropPartitions()
+	}
 	s.targetBytes.Store(entryBytes)
 	d.cache.startGoroutine(func() {
 		s.resizeMutex.Lock()

@@ -63,6 +63,10 @@ func (d *dataset) choosePartitions() {
 			if !d.cache.isWarming() {
 				d.transferPartitions(d.ctx, d.rows.PlanPartitions(), nil, maxLoadCount, 1)
 			}
+			// The misses of other datasets also age the partitions of a view.
+			if d.view != nil && d.rows.HasPartitions() {
+				watch.SendSignal(d.planSignals)
+			}
 		}
 	}
 }
@@ -93,7 +97,7 @@ func (d *dataset) transferPartitions(
 	var loadedCount atomic.Int64
 	for _, info := range partitions {
 		// The stream keeps no other partition up to date.
-		if d.view != nil || !d.request.Filter.Slots.Contains(keyspace.ComputeSlot([]byte(info.Prefix))) {
+		if !d.request.Filter.Slots.Contains(keyspace.ComputeSlot([]byte(info.Prefix))) {
 			continue
 		}
 		replicaIndex := <-replicaIndexes
@@ -116,6 +120,10 @@ func (d *dataset) loadPartition(
 		return false
 	}
 	defer load.End()
+	if load.Request.Definition = d.request.Definition; load.IsRebuild {
+		transfer, err := d.rows.CopyPartition(load.Request)
+		return err == nil && load.InstallTransfer(transfer) == nil
+	}
 	if expectedBytes.Acquire(ctx, int64(load.Request.MaxBytes)) != nil {
 		return false
 	}

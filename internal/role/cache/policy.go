@@ -51,7 +51,7 @@ func (s *tableState) planAction(current *layout, observed readConditions, cause 
 // may see. A view's rows are computed from their inputs instead, to which the policy then applies.
 func (s *tableState) mayEscalate(hasLabeledAnswer bool) bool {
 	if view := s.route.dataset.view; view != nil {
-		return view.CanEscalate
+		return view.CanEscalate && !s.isRange
 	}
 	policy := s.route.Path.Policy
 	return policy.MayEscalate() && (policy != freshness.PolicyDegrade || !hasLabeledAnswer)

@@ -25,6 +25,7 @@ type readState struct {
 	tables  []tableState
 	locator rowcache.Locator
 	rows    rowComputation
+	page    lookup.PageBuilder
 }
 
 // ReadResident implements lookup.Reader.
@@ -54,8 +55,12 @@ func (c *Cache) readEntries(current *layout, batch *lookup.Batch, now clock.Time
 	r := c.readStates.Get().(*readState)
 	r.layout, r.batch, r.now = current, batch, now
 	isComplete = true
-	for items := range slices.Chunk(batch.Items, rowcache.MaxLocatedCount) {
-		isComplete = r.readItems(items) && isComplete
+	if batch.Range.IsSet() {
+		isComplete = c.readResidentPages(r)
+	} else {
+		for items := range slices.Chunk(batch.Items, rowcache.MaxLocatedCount) {
+			isComplete = r.readItems(items) && isComplete
+		}
 	}
 	for i := range r.tables {
 		state := &r.tables[i]

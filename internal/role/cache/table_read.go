@@ -32,6 +32,8 @@ type tableRead struct {
 	arena lookup.Arena
 	rows  rowComputation
 	reply *fillReply
+	// pageParts are those of the last fill or escalation of a range read, which has one task.
+	pageParts []pagePart
 
 	// requiredIndex is the lowest position at which the keys can have a common as-of.
 	requiredIndex freshness.CommitIndex
@@ -80,7 +82,11 @@ func (t *tableRead) takeAction() {
 	d.store.Lock()
 	t.load(p.layout, t.route, p.batch, p.cache.env.Clock.Now())
 	next := t.planAction(p.layout, t.observeKeys(), &t.cause)
-	if next == actionFill && t.needsLargeFill() {
+	if next == actionFill && t.isRange {
+		d.store.Unlock()
+		p.cache.startWork(t.fillPage)
+		return
+	} else if next == actionFill && t.needsLargeFill() {
 		d.store.Unlock()
 		p.cache.startWork(t.fillLargeValues)
 		return
@@ -116,7 +122,11 @@ func (t *tableRead) observeKeys() readConditions {
 	var floor freshness.CommitIndex
 	for i := range t.tasks {
 		task := &t.tasks[i]
-		t.renewAnswer(task)
+		if t.isRange {
+			t.renewPage(task)
+		} else {
+			t.renewAnswer(task)
+		}
 		floor = max(floor, task.item.Floor)
 	}
 	if p.batch.IsPinned {
@@ -268,6 +278,7 @@ func (t *tableRead) moveValues() {
 func (t *tableRead) release() {
 	t.releaseReply()
 	clear(t.tasks)
+	t.pageParts = nil
 	t.arena.Reset()
 	if cap(t.arena.Storage)+cap(t.rows.inputs.Arena.Storage) > maxPooledBytes {
 		t.arena, t.rows = lookup.Arena{}, rowComputation{}

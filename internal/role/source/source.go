@@ -24,6 +24,7 @@ import (
 // Database is what a Source serves. It advances its own Tracker, with positions and watermarks.
 type Database interface {
 	serving.Dataset
+	serving.OrderedDataset
 	write.Database
 	// Run works until ctx ends or the Database fails, and closes it.
 	Run(ctx context.Context) error

@@ -47,6 +47,8 @@ type Rows struct {
 	// meanRecordBytes is that of the last compaction.
 	meanRecordBytes int
 	region
+	// order is nil unless ranges of the partition are read.
+	order atomic.Pointer[keyOrder]
 
 	allocator *Allocator
 	// end is the offset of the next record. recordCount omits the replaced records.
@@ -98,7 +100,12 @@ func (r *Rows) build(size Size, rows iter.Seq[*Row]) (err error) {
 }
 
 // GetBytes returns the resident memory of r.
-func (r *Rows) GetBytes() int { return roundUpToPages(r.end) }
+func (r *Rows) GetBytes() int {
+	if r.IsOrdered() {
+		return roundUpToPages(r.end) + orderBytesPerRow*r.recordCount
+	}
+	return roundUpToPages(r.end)
+}
 
 // GetMeanRecordBytes is safe at any time.
 func (r *Rows) GetMeanRecordBytes() int { return r.meanRecordBytes }
@@ -269,6 +276,9 @@ func (r *Rows) putRow(hash uint64, row *Row) bool {
 	if row.IsDeleted {
 		r.garbageBytes += recordBytes
 	}
+	if wasFound := previousBytes > 0 && !previous.IsDeleted; r.IsOrdered() && (!isInPlace || !wasFound || row.IsDeleted) {
+		r.updateOrder(row, getOffset(r.slots[position]), wasFound)
+	}
 	return true
 }
 
@@ -285,19 +295,32 @@ func (r *Rows) getRecords() []byte { return r.bytes[len(r.slots)*slotBytes : r.e
 // key that the transaction has yet to add is not absent.
 func (r *Rows) compactRecords(next *Row) (*Rows, error) {
 	compacted := &Rows{generation: r.generation, absentFrom: r.absentFrom, prefix: r.prefix, allocator: r.allocator}
+	isOrdered := r.IsOrdered()
 	keptRows := func(yield func(*Row) bool) {
-		for _, row := range iterateRecords(r.getRecords()) {
+		hasNext := true
+		for row := range r.iterateRows() {
+			if isOrdered && hasNext && string(row.Suffix) > string(next.Suffix) {
+				if hasNext = false; !yield(next) {
+					return
+				}
+			}
 			if row.IsDeleted && row.Version < next.Version {
 				compacted.absentFrom = max(compacted.absentFrom, row.Version)
 			} else if string(row.Suffix) != string(next.Suffix) && !yield(row) {
 				return
 			}
 		}
-		yield(next)
+		if hasNext {
+			yield(next)
+		}
 	}
 	var size Size
 	for row := range keptRows {
 		size.AddRow(row)
 	}
-	return compacted, compacted.build(size, keptRows)
+	err := compacted.build(size, keptRows)
+	if err == nil && isOrdered {
+		compacted.BuildOrder()
+	}
+	return compacted, err
 }

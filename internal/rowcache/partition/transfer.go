@@ -15,25 +15,30 @@ type Request struct {
 	Prefix string
 	// MaxBytes is the largest Rows.GetBytes that the caller accepts.
 	MaxBytes int
+	// Definition is as in lookup.RequestHeader.
+	Definition string
 }
+
+const tagDefinition codec.Tag = 1
 
 // AppendTo appends the encoding of r.
 func (r Request) AppendTo(buffer []byte) []byte {
-	return codec.EndFields(codec.AppendUint(codec.AppendBytes(buffer, r.Prefix), r.MaxBytes))
+	buffer = codec.AppendUint(codec.AppendBytes(buffer, r.Prefix), r.MaxBytes)
+	return codec.EndFields(codec.AppendBytesField(buffer, tagDefinition, r.Definition))
 }
 
 // DecodeRequest fails unless the prefix is that of a partition.
 func DecodeRequest(payload []byte) (Request, error) {
 	decoder := codec.NewDecoder(payload)
 	prefix, maxBytes := decoder.ReadBytes(), int(min(decoder.ReadUint(), MaxBytes))
-	decoder.SkipFields()
+	definition := decoder.ReadFields().GetString(tagDefinition)
 	if err := decoder.Finish(); err != nil {
 		return Request{}, err
 	}
 	if !keyspace.IsPartitionPrefix(prefix) {
 		return Request{}, fmt.Errorf("prefix=%.80q is not the start of a key through its hash tag", prefix)
 	}
-	return Request{Prefix: string(prefix), MaxBytes: maxBytes}, nil
+	return Request{Prefix: string(prefix), MaxBytes: maxBytes, Definition: definition}, nil
 }
 
 // Transfer is the reply to a Request: every row of the partition at Index, or only its size.

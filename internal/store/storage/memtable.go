@@ -42,6 +42,8 @@ type memtable struct {
 	usedSlotCount int
 	// slotChains holds, for each class of key slots, the number of its newest entry.
 	slotChains [slotChainCount]uint32
+	// chainOrders maps an index of slotChains to its *chainOrder, once a range of it has been read.
+	chainOrders sync.Map
 }
 
 // changeList holds changes in commit order. It only grows, so a copy stays valid without a lock.

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,7 +19,7 @@ func (s *Store) EstimatePrefixBytes(prefix []byte) int {
 	}
 	defer g.release()
 	// After an error, the scan reports it.
-	byteCount, _ := g.db.EstimateDiskUsage(prefix, computePrefixEnd(prefix))
+	byteCount, _ := g.db.EstimateDiskUsage(prefix, keyspace.ComputePrefixEnd(prefix))
 	return int(byteCount)
 }
 
@@ -28,23 +27,12 @@ func (s *Store) EstimatePrefixBytes(prefix []byte) int {
 func (s *Store) ScanPartition(
 	prefix []byte, otherKeys [][]byte, visit func(key, value []byte, version freshness.CommitIndex) bool,
 ) (freshness.CommitIndex, error) {
-	g, err := s.acquireGeneration()
-	if err != nil {
-		return 0, err
-	}
-	defer g.release()
-	state, index := g.acquireState()
-	defer state.release()
-	for _, key := range otherKeys {
-		value, version, err := state.appendValue(nil, key, index)
-		if err != nil || version != 0 && !visit(key, value, version) {
-			return index, s.failure.record(err)
+	return s.scanState(otherKeys, visit, func(state *readState, index freshness.CommitIndex) error {
+		if recentKeys, needsMore := state.visitRecentRows(prefix, index, visit); needsMore {
+			return state.visitStoredRows(prefix, recentKeys, visit)
 		}
-	}
-	if recentKeys, needsMore := state.visitRecentRows(prefix, index, visit); needsMore {
-		err = state.visitStoredRows(prefix, recentKeys, visit)
-	}
-	return index, cmp.Or(s.failure.record(err), s.failure.getCause())
+		return nil
+	})
 }
 
 // visitRecentRows visits the rows of a partition whose state at index is in a memtable, and returns their keys with
@@ -75,7 +63,7 @@ func (s *readState) visitRecentRows(
 func (s *readState) visitStoredRows(
 	prefix []byte, recentKeys map[string]bool, visit func(key, value []byte, version freshness.CommitIndex) bool,
 ) error {
-	iterator, err := s.tables.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: computePrefixEnd(prefix)})
+	iterator, err := s.tables.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: keyspace.ComputePrefixEnd(prefix)})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,32 @@
+package config
+
+import (
+	"fmt"
+
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+)
+
+// IsOrdered reports whether t is a view with order_by.
+func (t *Table) IsOrdered() bool { return t.View != nil && t.View.IsOrdered() }
+
+// CheckPrefix returns an error that wraps ErrInvalidKey unless the stored keys of t with prefix can be read as a range.
+func (t *Table) CheckPrefix(prefix []byte) error {
+	switch {
+	case t.View != nil && t.View.IsComputedOnRead() && t.View.Refusal == "":
+		return fmt.Errorf("%w: view=%s has no ranges, because caches compute each row when it is read; "+
+			"read a range of table=%s and then those keys, or define a view with order_by",
+			ErrInvalidKey, t.Name, t.View.FromTable)
+	case keyspace.GetPartitionPrefix(prefix) == nil:
+		return fmt.Errorf("%w: prefix=%.80q lacks a whole hash tag, as in \"%s:{tag}:\"", ErrInvalidKey, prefix, t.Name)
+	}
+	return nil
+}
+
+// CheckKeyRead returns an error that wraps ErrInvalidKey if t has no rows that a key selects.
+func (t *Table) CheckKeyRead() error {
+	if t.IsOrdered() {
+		return fmt.Errorf("%w: view=%s has order_by, so a key names a group of rows; read it as a range, as with FRANGE",
+			ErrInvalidKey, t.Name)
+	}
+	return nil
+}

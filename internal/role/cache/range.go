@@ -1,0 +1,93 @@
+package cache
+
+import (
+	"fmt"
+
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/version"
+	"github.com/betterfield/freshpath/internal/rowcache"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
+)
+
+// A page is an entry that is never stored: its key is the prefix, and its value is built for each read. Everything
+// that stamps, decides, forwards and refuses treats it as it does a key (journal/range-reads.md).
+
+// readResidentPages is readItems for a range read.
+func (c *Cache) readResidentPages(r *readState) (isComplete bool) {
+	isComplete = true
+	for items := range r.batch.IterateRequests() {
+		for i := range items {
+			if item := &items[i]; item.State != lookup.StatePending {
+				continue
+			} else if err := c.checkRangeRead(r.batch, len(items)); err != nil {
+				item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
+			} else {
+				isComplete = r.readPage(item) && isComplete
+			}
+		}
+	}
+	if cap(r.page.GetPage()) > maxPooledBytes {
+		r.page = lookup.PageBuilder{}
+	}
+	return isComplete
+}
+
+func (c *Cache) checkRangeRead(batch *lookup.Batch, prefixCount int) error {
+	switch {
+	case !c.env.Endpoint.ClusterVersion.IsActive(version.Ranges):
+		return lookup.ErrNoRanges
+	case prefixCount != 1 || batch.Range.Limit > lookup.MaxPageRows || batch.Range.MaxBytes > lookup.MaxPageBytes:
+		return fmt.Errorf("a range read has prefix_count=%d limit=%d max_bytes=%d, expected 1, at most %d and at most %d",
+			prefixCount, batch.Range.Limit, batch.Range.MaxBytes, lookup.MaxPageRows, lookup.MaxPageBytes)
+	}
+	return nil
+}
+
+// readPage reports whether item has its outcome.
+func (r *readState) readPage(item *lookup.Item) (isComplete bool) {
+	state := r.findTableState(item)
+	if state == nil {
+		return true
+	}
+	if err := state.route.CheckPrefix(item.Key); err != nil {
+		item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
+		return true
+	}
+	if item.Group = state.group; !item.BindDefinition(state.route.definitionID) {
+		state.route.counters.add(r.stripeIndex, counterRefusals+int(lookup.CodeUnavailable), 1)
+		return true
+	}
+	if state.route.isComputed {
+		// CheckPrefix has passed only a view whose definition is refused.
+		return state.route.applyViewRefusal(item)
+	}
+	rows := state.route.dataset.rows
+	statuses := rows.LoadStatuses()
+	if state.refuseIfUnavailable(item) {
+		return true
+	}
+	loaded := rowcache.State{Progress: state.progress, Generation: state.generation}
+	validFrom, isResident := rows.CopyPage(loaded, item.Key, &r.batch.Range, &r.page)
+	if isResident {
+		page := r.page.GetPage()
+		state.answerItem(item, &entrytable.Entry{Value: page, ValidFrom: validFrom, Found: true}, 0)
+		// Rows that a status resolves, and failed ones, are left to buildPage.
+		if state.status.NeedsRow || rows.LoadStatuses() != statuses || state.route.holdsJSON && r.page.HasFailedRow {
+			item.Answer = lookup.Answer{}
+			return false
+		}
+		if !r.batch.Arena.ReserveValue(&item.Answer, len(page)) {
+			return true
+		}
+		item.Value = r.batch.Arena.CopyBytes(page)
+	}
+	if isResident && item.AsOf <= item.ValidThrough && state.isOnTarget(item.Moment) {
+		state.hitCount++
+		return true
+	}
+	if !r.finishMiss(state, item, isResident) {
+		return false
+	}
+	state.route.refuseFailedRow(item)
+	return true
+}

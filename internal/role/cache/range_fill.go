@@ -1,0 +1,118 @@
+package cache
+
+import (
+	"context"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+const (
+	// spareRowCount rows beyond its limit tell whether a page is the last, and replace those that the window deletes.
+	spareRowCount = 3
+	// maxPageFills bounds the pages that wait for the upstreams of one dataset.
+	maxPageFills = 8192
+	// maxLargePartBytes is the most that a part takes: a page, and the row that ends it.
+	maxLargePartBytes = lookup.MaxPageBytes + keyspace.MaxValueBytes
+)
+
+// fillPage fetches the parts of the page of t, until they and the window fill it. It blocks, and t must not be used
+// afterwards.
+func (t *tableRead) fillPage() {
+	d, task := t.route.dataset, &t.tasks[0]
+	if d.pageFillCount.Add(1) <= maxPageFills {
+		t.fetchParts(task)
+	} else {
+		t.cause = failure{lookup.CodeOverloaded, "overloaded: too many fills of pages are waiting"}
+	}
+	d.pageFillCount.Add(-1)
+	t.resumeRead()
+}
+
+// fetchParts takes the first minLargeFillBytes on the connections of shared fills.
+func (t *tableRead) fetchParts(task *keyTask) {
+	d, selected := t.route.dataset, t.parent.batch.Range
+	d.store.Lock()
+	floor := task.takeFillFloor()
+	d.store.Unlock()
+	selected.Limit, selected.MaxBytes, t.pageParts = selected.Limit+spareRowCount, minLargeFillBytes, nil
+	for fetchedBytes, outcome := 0, partsShort; outcome == partsShort; {
+		part := t.fetchPart(task.item.Key, selected, floor)
+		if part.Code == lookup.CodeTooLarge && selected.MaxBytes == minLargeFillBytes {
+			selected.MaxBytes = lookup.MaxPageBytes
+			continue
+		}
+		if len(t.pageParts) > 0 && part.State == lookup.StateAnswered {
+			t.waitForPosition(max(part.ValidFrom, t.pageParts[0].ValidFrom))
+		}
+		fetchedBytes += len(part.Value)
+		d.rows.LockForPatch(task.item.Key, part.ValidThrough)
+		t.load(t.parent.layout, t.route, t.parent.batch, t.parent.cache.env.Clock.Now())
+		outcome = t.acceptPart(task, part, fetchedBytes < keyspace.MaxReadBytes && t.now < t.parent.deadline)
+		// Only an answer from before the window is worth another fill, which then has a floor.
+		task.isExhausted = task.isExhausted || outcome == partsUncovered && task.item.State != lookup.StateAnswered
+		if outcome == partsComplete && d.admitsEntries(t.now) && d.rows.RecordPageMiss(task.item.Key, fetchedBytes) {
+			watch.SendSignal(d.planSignals)
+			watch.SendSignal(t.parent.layout.getBaseDataset().planSignals)
+		}
+		d.store.Unlock()
+		if outcome == partsShort {
+			selected = selectNextPart(part)
+		}
+	}
+}
+
+// selectNextPart returns the range that follows part. Its limits grow, so that many deletes need few fills.
+func selectNextPart(part pagePart) lookup.Range {
+	next := part.selected
+	var last []byte
+	for row := range lookup.Page(part.Value).IterateRows {
+		last = row.Suffix
+	}
+	next.Start, next.HasStart, next.Limit = string(last), true, min(2*next.Limit, keyspace.MaxBatchKeys)
+	if len(part.Value) >= next.MaxBytes {
+		next.MaxBytes = lookup.MaxPageBytes
+	}
+	return next
+}
+
+// waitForPosition lets the window join parts that were read at different indexes.
+func (t *tableRead) waitForPosition(index freshness.CommitIndex) {
+	d := t.route.dataset
+	ctx, cancel := context.WithTimeout(d.ctx, min(minFloorWait, t.parent.computeTimeout()))
+	defer cancel()
+	d.rows.Tracker.RequestPosition(index)
+	d.rows.Tracker.WaitForPosition(ctx, index)
+}
+
+func (t *tableRead) fetchPart(prefix []byte, selected lookup.Range, floor freshness.CommitIndex) pagePart {
+	p, c, d := t.parent, t.parent.cache, t.route.dataset
+	batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{
+		Definition: d.request.Definition, Range: selected, IsSharedFill: selected.MaxBytes == minLargeFillBytes,
+	}}
+	batch.AddKey(prefix, floor)
+	item, pool, transferTime := &batch.Items[0], c.pool, time.Duration(0)
+	if !batch.IsSharedFill {
+		ctx, cancel := context.WithTimeout(c.ctx, min(maxLargeFillWait, p.computeTimeout()))
+		defer cancel()
+		if c.largeFills.expectedBytes.Acquire(ctx, maxLargePartBytes) != nil {
+			item.RefuseWithCode(largeFillOverload.code, largeFillOverload.reason)
+			return pagePart{Answer: item.Answer}
+		}
+		defer c.largeFills.expectedBytes.Release(maxLargePartBytes)
+		pool, transferTime = c.largeFills.pool, maxLargePartBytes*time.Second/slowLinkBytesPerSecond
+	}
+	d.store.Lock()
+	options := d.prepareFill(batch, c.env.Clock.Now(), min(p.computeTimeout(), fillTimeout+transferTime))
+	d.store.Unlock()
+	if !batch.IsSharedFill {
+		options.Peers, options.HedgeDelay = c.largeFills.convertPeers(options.Peers), fillTimeout/4+transferTime/2
+	}
+	c.metrics.countFetch(fetchFill, 1)
+	pool.Read(c.ctx, batch, []int{0}, &options)
+	d.limitFill(item, d.loadProgress().GetNominalMoment())
+	return pagePart{selected: selected, isFill: true, Answer: item.Answer}
+}
