@@ -23,6 +23,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/hotkeys"
 	"github.com/betterfield/freshpath/internal/replication/serving"
@@ -329,6 +330,10 @@ func (s *fakeSource) Read(ctx context.Context, batch *lookup.Batch, itemIndexes 
 		batch.RefusePending("the source did not answer in time")
 		return
 	}
+	if batch.Range.IsSet() {
+		s.readPage(ctx, batch)
+		return
+	}
 	s.keyCount.Add(int64(len(itemIndexes)))
 	watermark := s.model.issueWatermark(0)
 	for _, i := range itemIndexes {
@@ -411,6 +416,7 @@ func startCluster(t *testing.T, settings string, cacheSlots ...keyspace.SlotRang
 }
 
 func (c *testCluster) startCache(env *environment.Environment) (_ *Cache, stop func()) {
+	require.NoError(c.T, env.Endpoint.ClusterVersion.Activate("the test", version.Supported.Max))
 	cache, err := newCache(env, c.source)
 	require.NoError(c.T, err)
 	return cache, testenv.Serve(c.T, env, cache.Run)

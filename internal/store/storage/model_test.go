@@ -142,6 +142,7 @@ func (m *model) requireState(t require.TestingT, store *Store) {
 	require.NoError(t, err)
 	require.Equal(t, m.computeState(store.GetPosition()), actual)
 	requirePartition(t, store, actual)
+	requireRanges(t, store, actual)
 }
 
 // requirePartition compares the scan of one partition and another key with state.
