@@ -36,17 +36,21 @@ type snapshotFlags struct {
 	fleetFlags
 	// AllowStale saves the data of a cluster whose source is down or lost. It is off because the result
 	// can lack acknowledged writes; turn it on only then (journal/backup.md).
-	AllowStale bool          `help:"Take the most recent data that a head replica or source member has, without the source's confirmation."`
+	AllowStale bool          `help:"Take the most recent data that the replicas or a source member have, without the source's confirmation."`
 	Timeout    time.Duration `default:"10s" help:"How long to look for a node that is current."`
 }
 
-// listSnapshotNodes puts head replicas first, to spare the source. For AllowStale, it returns only those with the highest index,
+// listSnapshotNodes puts replicas first, to spare the source. For AllowStale, it returns only those with the highest index,
 // and a warning for each node that has not told its index.
 func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topology.Map) (nodes []topology.Node, warnings []string, _ error) {
-	nodes = append(placement.SelectNodes(func(member *topology.Node) bool { return member.IsHead }), listSourceMembers(placement)...)
+	// Without a head, a replica with the settings row merges the shards.
+	hasHead := placement.HasHead()
+	nodes = append(placement.SelectNodes(func(member *topology.Node) bool {
+		return member.IsHead || !hasHead && member.Role == topology.RoleReplica && member.Slots.Covers(backup.GetSettingsSlots())
+	}), listSourceMembers(placement)...)
 	for _, member := range placement.Standby {
 		// A drained or joining head follows the source too.
-		if member.IsHead && f.AllowStale {
+		if member.Role == topology.RoleReplica && member.Slots == keyspace.AllSlots && f.AllowStale {
 			nodes = append(nodes, member)
 		}
 	}
@@ -60,6 +64,9 @@ func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topolog
 	if f.AllowStale && isOutage && slices.ContainsFunc(statuses, isWaitingForOneHistory) {
 		return nil, nil, fmt.Errorf("%w: %s; stop each member and head replica whose history is not to be saved", errHistoryConflict, describeAppliedIndexes(statuses))
 	}
+	if f.AllowStale && !hasHead {
+		warnings = limitToLowestShard(ctx, placement, nodes, statuses)
+	}
 	var highestIndex uint64
 	for _, status := range statuses {
 		highestIndex = max(highestIndex, status.AppliedIndex)
@@ -72,7 +79,7 @@ func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topolog
 		case f.AllowStale && isOutage && status.IsStoreClosed && status.ClusterID != "":
 			return nil, nil, fmt.Errorf("%s may have the most recent data: %w; to take older data from another node, stop it", nodes[i].Name, errStoreClosed)
 		case f.AllowStale && failures[i] != nil:
-			warnings = append(warnings, fmt.Sprintf("%s has not answered, and may have more recent data: %v", nodes[i].Name, failures[i]))
+			warnings = append(warnings, describeSilentNode(nodes[i], failures[i]))
 		case f.AllowStale && status.UnservedIndex > highestIndex:
 			// A head's store of an earlier release can lack a transaction, so any other store of that index is preferred.
 			ranks[nodes[i].HTTPAddress] = status.UnservedIndex
@@ -87,6 +94,42 @@ func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topolog
 		nodes = nodes[:i]
 	}
 	return nodes, warnings, nil
+}
+
+// limitToLowestShard lowers the index in the statuses of those of nodes that merge shards to the one that every shard
+// has reached. It returns a warning for each other replica that has not told its index.
+func limitToLowestShard(
+	ctx context.Context, placement *topology.Map, nodes []topology.Node, statuses []node.Status,
+) (warnings []string) {
+	replicas := placement.SelectNodes(func(member *topology.Node) bool { return member.Role == topology.RoleReplica })
+	var addresses []string
+	for _, replica := range replicas {
+		addresses = append(addresses, replica.HTTPAddress)
+	}
+	replicaStatuses, failures := node.FetchStatuses(ctx, addresses)
+	for _, part := range placement.DivideByReplicas(keyspace.AllSlots) {
+		var highestIndex uint64
+		for i, replica := range replicas {
+			if replica.Slots.Covers(part) {
+				highestIndex = max(highestIndex, replicaStatuses[i].AppliedIndex)
+			}
+		}
+		for i, member := range nodes {
+			if member.Slots != keyspace.AllSlots {
+				statuses[i].AppliedIndex = min(statuses[i].AppliedIndex, highestIndex)
+			}
+		}
+	}
+	for i, replica := range replicas {
+		if failures[i] != nil && !slices.Contains(nodes, replica) {
+			warnings = append(warnings, describeSilentNode(replica, failures[i]))
+		}
+	}
+	return warnings
+}
+
+func describeSilentNode(member topology.Node, failure error) string {
+	return fmt.Sprintf("%s has not answered, and may have more recent data: %v", member.Name, failure)
 }
 
 // addOmittedNodes returns placement, or for AllowStale a copy that also has the result of findOmittedNodes.
@@ -144,6 +187,10 @@ func printSnapshotSummary(saved *progress, header backup.Header) {
 	}
 	fmt.Fprintf(os.Stderr, "%s %d rows: cluster_id=%s as_of=%d created_at=%s age=%s\n",
 		saved.verb, saved.rowCount, header.ClusterID, header.AsOf, header.CreatedAt.Format(time.RFC3339), age)
+	if header.LowestAsOf != 0 {
+		fmt.Fprintf(os.Stderr, "warning: a shard has only reached index=%d, so later transactions are saved in part\n",
+			header.LowestAsOf)
+	}
 }
 
 func parseSnapshotConfig(header backup.Header) (*config.Config, error) {

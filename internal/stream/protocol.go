@@ -34,7 +34,9 @@ const (
 	kindLineage
 	// kindRevocation voids the watermarks of the earlier frames (Revocations.RevokeWatermarks).
 	kindRevocation
-	lastKind = kindRevocation
+	// kindSnapshotIndex is an update that ends at the index of the snapshot of a Request with AwaitsIndex.
+	kindSnapshotIndex
+	lastKind = kindSnapshotIndex
 )
 
 // BaseDataset names the base tables. Each view is a dataset under its own name.
@@ -73,6 +75,10 @@ type Request struct {
 	IsBypass bool
 	// IsStale says that the subscriber is already past Budget, so that an earlier shortage of bandwidth must not exclude it.
 	IsStale bool `json:",omitempty"`
+	// AcceptsMerge lets a replica that lacks some of the slots serve them from other replicas.
+	AcceptsMerge bool `json:",omitempty"`
+	// AwaitsIndex asks only for the rows of a snapshot, at the index of the demand that answers kindSnapshotIndex.
+	AwaitsIndex bool `json:",omitempty"`
 }
 
 func (r *Request) appendTo(buffer []byte, sentAt clock.Time) []byte {

@@ -142,9 +142,11 @@ type publication struct {
 	request   Request
 	tracker   *freshness.Tracker
 	partition *partition
-	throttle  Throttle
-	probe     atomic.Pointer[receivedProbe]
-	demand    *watch.Value[freshness.Demand]
+	// merged is nil unless the feed is a PartialFeed.
+	merged   *mergedFeed
+	throttle Throttle
+	probe    atomic.Pointer[receivedProbe]
+	demand   *watch.Value[freshness.Demand]
 	// pending holds what has been selected and not sent.
 	pending change.Segment
 	// watermark is that of the latest frame, and zero until the end of a reset.
@@ -188,10 +190,20 @@ func (s *publication) run(ctx context.Context) error {
 		s.throttle, release = s.BypassLimiter.OpenThrottle(s.request.Budget)
 		defer release()
 	}
+	if partial, isPartial := feed.(PartialFeed); isPartial {
+		partsCtx, closeParts := context.WithCancel(ctx)
+		defer closeParts()
+		if s.merged, err = partial.openFeed(partsCtx, s.request); err != nil {
+			return err
+		}
+		feed = s.merged
+	}
 	s.tracker, s.pending = feed.GetTracker(), change.Segment{From: s.request.From, Through: s.request.From}
 	s.addSubscriber(s, feed)
 	defer s.removeSubscriber(s)
-	if !hasLogAfter(feed, s.request.From) {
+	if s.request.AwaitsIndex {
+		return s.sendPartSnapshot(ctx, feed)
+	} else if !hasLogAfter(feed, s.request.From) {
 		if err := s.sendReset(ctx, feed); err != nil {
 			return err
 		}
@@ -255,11 +267,19 @@ func (s *publication) sendReset(ctx context.Context, feed Feed) error {
 		if err = cmp.Or(err, s.waitForBandwidth(ctx, len(rows.Changes))); err == nil {
 			err = s.sendFrame(kindResetRows, rows)
 		}
-		// The changes that follow the snapshot go between its rows, so the log need not be kept for it.
-		for target := feed.GetTracker().Load().Position; err == nil && s.pending.Through < target; {
-			if err = s.partition.extendSegment(&s.pending, target); err == nil {
-				err = s.sendPending(ctx, true)
-			}
+		if err == nil {
+			err = s.sendLaterChanges(ctx)
+		}
+	}
+	return err
+}
+
+// sendLaterChanges puts the changes that follow a snapshot between its rows, so the log need not be kept for it.
+func (s *publication) sendLaterChanges(ctx context.Context) error {
+	progress, _, err := s.limitProgress(s.pending.Through)
+	for err == nil && s.pending.Through < progress.Position {
+		if err = s.partition.extendSegment(&s.pending, progress.Position); err == nil {
+			err = s.sendPending(ctx, true)
 		}
 	}
 	return err

@@ -54,22 +54,35 @@ func (p *Publisher) ServeStatus(call wire.Call) {
 	if err == nil {
 		feed, err = p.findReadyFeed(&request)
 	}
-	progress, hasLog, revokingFailure := &freshness.Progress{}, false, ""
-	switch {
-	case err == nil:
-		p.Validity.Freezes.WaitForHeartbeats()
-		hasLog, progress = hasLogAfter(feed, request.From), p.Validity.FilterProgress(feed.GetTracker().Load())
-	case p.Validity.Revocations.includesPosition(request.From):
-		revokingFailure = err.Error()
-	default:
+	if err != nil && p.Validity.Revocations.includesPosition(request.From) {
+		call.ReplyInline(p.encodeStatus(Status{}, err.Error()))
+		return
+	} else if err != nil {
 		call.Fail(err)
 		return
 	}
-	call.ReplyInline(func(buffer []byte) []byte {
+	p.Validity.Freezes.WaitForHeartbeats()
+	partial, isPartial := feed.(PartialFeed)
+	hasLog, progress := !isPartial && hasLogAfter(feed, request.From), p.Validity.FilterProgress(feed.GetTracker().Load())
+	if !isPartial {
+		status := Status{Position: progress.Position, Moment: progress.GetNominalMoment(), HasLog: hasLog}
+		call.ReplyInline(p.encodeStatus(status, ""))
+		return
+	}
+	go func() {
+		if status, err := partial.fetchStatus(context.Background(), request, progress); err != nil {
+			call.Fail(err)
+		} else {
+			call.Reply(p.encodeStatus(status, ""))
+		}
+	}()
+}
+
+func (p *Publisher) encodeStatus(status Status, revokingFailure string) wire.Encoder {
+	return func(buffer []byte) []byte {
 		now := p.Clock.Now()
-		buffer = codec.AppendUint(codec.AppendUint(buffer, progress.Position),
-			progress.GetNominalMoment().ComputeAge(now))
-		buffer = codec.AppendUint(codec.AppendBool(buffer, hasLog), max(0, now.Sub(p.startedAt)))
+		buffer = codec.AppendUint(codec.AppendUint(buffer, status.Position), status.Moment.ComputeAge(now))
+		buffer = codec.AppendUint(codec.AppendBool(buffer, status.HasLog), max(0, now.Sub(p.startedAt)))
 		return codec.EndFields(codec.AppendBytesField(buffer, tagRevokingFailure, revokingFailure))
-	})
+	}
 }

@@ -15,7 +15,8 @@ func (p *Publisher) addSubscriber(added *publication, feed Feed) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, other := range p.subscribers {
-		if other.tracker == added.tracker && reflect.DeepEqual(other.request.Filter, added.request.Filter) {
+		isShareable := other.tracker == added.tracker && other.merged == nil && added.merged == nil
+		if isShareable && reflect.DeepEqual(other.request.Filter, added.request.Filter) {
 			added.partition = other.partition
 			added.partition.isShared.Store(true)
 		}

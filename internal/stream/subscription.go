@@ -123,7 +123,10 @@ func (s *subscription) run(ctx context.Context, upstream topology.Node, request 
 	defer s.conn.Close()
 	defer context.AfterFunc(ctx, s.conn.Close)()
 	s.isConnected.Store(true)
-	s.markBusy(lagCheckDelay + time.Since(startedAt))
+	if s.markBusy(lagCheckDelay + time.Since(startedAt)); request.Reset == ResetToSnapshot && request.AcceptsMerge {
+		// A merged snapshot takes several round trips to open.
+		s.markBusy(idleTimeout)
+	}
 	if s.host.OnConnected != nil {
 		s.host.OnConnected(upstream)
 	}

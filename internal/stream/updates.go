@@ -90,7 +90,10 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 			return errors.Join(err, fmt.Errorf("dataset=%q is no longer served", s.request.Dataset))
 		}
 		watermarkChanged := s.tracker.WatchWatermarks()
-		progress, progressChanged := s.tracker.Watch()
+		progress, progressChanged, err := s.limitProgress(pending.Through)
+		if err != nil {
+			return err
+		}
 		hasAdvanced := progress.Position > pending.Through
 		requested, demandChanged := s.demand.Watch()
 		isDemanded, probe := requested.IsOpenAt(pending.From), s.probe.Load()

@@ -35,6 +35,8 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 type Header struct {
 	ClusterID string                `json:"cluster_id"`
 	AsOf      freshness.CommitIndex `json:"as_of"`
+	// LowestAsOf is zero, unless the rows are from shards that a lost source has left at different indexes up to AsOf.
+	LowestAsOf freshness.CommitIndex `json:"lowest_as_of,omitempty"`
 	// AgeMilliseconds is the age of AsOf at CreatedAt, or nil if it is unknown.
 	AgeMilliseconds *int64    `json:"age_ms"`
 	CreatedAt       time.Time `json:"created_at"`

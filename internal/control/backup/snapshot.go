@@ -50,7 +50,7 @@ func selectTables(cfg *config.Config, requestedNames []string) ([]string, error)
 }
 
 // FindDataset returns a dataset that holds every slot. With allowsStale, it need not follow the source.
-type FindDataset func(allowsStale bool) (serving.Dataset, error)
+type FindDataset func(ctx context.Context, allowsStale bool) (serving.Dataset, error)
 
 type snapshotServer struct {
 	env         *environment.Environment
@@ -95,7 +95,7 @@ func (s *snapshotServer) ServeHTTP(response http.ResponseWriter, request *http.R
 	ctx, query := request.Context(), request.URL.Query()
 	response.Header().Set("Cache-Control", "no-store")
 	allowsStale := query.Get("allow_stale") == "true"
-	dataset, err := s.findDataset(allowsStale)
+	dataset, err := s.findDataset(ctx, allowsStale)
 	if err == nil && !allowsStale {
 		err = waitForAcknowledgedWrites(ctx, s.env, dataset.GetTracker())
 	}
@@ -118,6 +118,9 @@ func (s *snapshotServer) ServeHTTP(response http.ResponseWriter, request *http.R
 	header.RevokedHashes = s.env.Guard.ListRevokedInitialHashes()
 	if moment := progress.Newest.Moment; moment.IsVerified() {
 		header.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(moment.ComputeAge(s.env.Clock.Now())))
+	}
+	if merged, isMerged := dataset.(mergedDataset); isMerged && merged.merge.LowestIndex < header.AsOf {
+		header.LowestAsOf, header.AgeMilliseconds = merged.merge.LowestIndex, nil
 	}
 	if err := s.sendSnapshot(ctx, response, header, snapshot); err != nil {
 		if ctx.Err() == nil {

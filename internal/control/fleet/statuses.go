@@ -149,7 +149,27 @@ func checkReadiness(ctx context.Context, previous, next *topology.Map) error {
 			return fmt.Errorf("too few ready nodes would remain without %s; repair these first, or pass --force:\n%s", departure.Name, formatPendingNodes(pendingNodes))
 		}
 	}
+	if previous.HasHead() && !next.HasHead() {
+		if err := checkShardReplicas(ctx, previous, next); err != nil {
+			return err
+		}
+	}
 	return checkMovedSlots(ctx, previous, next)
+}
+
+// checkShardReplicas refuses to give up the last head unless each slot keeps a ready replica.
+func checkShardReplicas(ctx context.Context, previous, next *topology.Map) error {
+	for _, part := range next.DivideByReplicas(keyspace.AllSlots) {
+		holders := slices.DeleteFunc(next.ListHolders(topology.RoleReplica, part), func(holder topology.Node) bool {
+			before, _ := previous.FindNode(holder.Name)
+			return !before.Slots.Covers(part)
+		})
+		if pendingNodes := waitForStatuses(ctx, holders, 0, len(holders)-1, describeUnready); len(pendingNodes) > 0 {
+			return fmt.Errorf("without a head, no ready replica would hold the slots %s; repair one first, or pass --force:\n%s",
+				part, formatPendingNodes(pendingNodes))
+		}
+	}
+	return nil
 }
 
 // checkMovedSlots refuses to move slots from a ready node of a role and region to nodes of which none is ready.

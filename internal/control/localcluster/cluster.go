@@ -23,6 +23,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -180,6 +181,10 @@ func (o *Options) planTopology() (placement *topology.Map, err error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	// The same flags must give a stored cluster the same nodes.
+	if stored, err := config.LoadTopology((&clusterDirectory{path: o.Directory}).getPrivatePath(planFileName)); err == nil {
+		o.Shape.KeepsHeads = stored.HasHead()
 	}
 	return PlanTopology(o.Shape, o.BasePort)
 }

@@ -28,8 +28,10 @@ type Shape struct {
 	Replicas, Caches int
 	// Views and Gateways count per region.
 	Views, Gateways int
-	// ExtraReplicas are assigned to the regions in turn, and there to the shards, those of the heads first.
+	// ExtraReplicas are assigned to the regions in turn, and there to the shards.
 	ExtraReplicas int
+	// KeepsHeads gives a cluster with gateways the heads that one without them needs.
+	KeepsHeads bool
 }
 
 // DefaultShape returns the shape of `cluster up` without flags.
@@ -125,7 +127,7 @@ type planner struct {
 	nodes   []topology.Node
 }
 
-// getShard assigns nodes to the shards in turn, so the two heads replace replicas of different shards.
+// getShard assigns nodes to the shards in turn, so two heads replace replicas of different shards.
 func (p *planner) getShard(nodeIndex int) keyspace.SlotRange {
 	return keyspace.AllSlots.GetPart(nodeIndex%p.shape.Shards, p.shape.Shards)
 }
@@ -149,7 +151,7 @@ func (p *planner) addToEachRegion(role topology.Role, nodeCount int, getSlots fu
 func (p *planner) addNode(role topology.Role, regionIndex, nodeIndex int, slots keyspace.SlotRange) {
 	region := p.regions[regionIndex]
 	node := topology.Node{Name: fmt.Sprintf("%s-%s-%d", role, region, nodeIndex), Role: role, Region: region, Slots: slots}
-	if role == topology.RoleReplica && nodeIndex < topology.HeadCount {
+	if role == topology.RoleReplica && nodeIndex < topology.HeadCount && (p.shape.Gateways == 0 || p.shape.KeepsHeads) {
 		node.IsHead, node.Slots = true, keyspace.AllSlots
 	}
 	p.nodes = append(p.nodes, node)

@@ -27,7 +27,7 @@ func (n *node) registerBackupRoutes(started *startedRole) {
 	default:
 		return
 	}
-	backup.RegisterSnapshotRoute(started.routes, n.env, func(allowsStale bool) (serving.Dataset, error) {
+	backup.RegisterSnapshotRoute(started.routes, n.env, func(ctx context.Context, allowsStale bool) (serving.Dataset, error) {
 		// A store that the embedded source's nodes do not serve can have its only copy of a write. PostgreSQL has its own.
 		if allowsStale && n.env.Config.Load().Postgres == nil {
 			switch role := started.role.(type) {
@@ -39,9 +39,11 @@ func (n *node) registerBackupRoutes(started *startedRole) {
 				}
 			}
 		}
-		feed, err := findFeed(&stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}})
+		feed, err := findFeed(&stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, AcceptsMerge: true})
 		if err != nil {
 			return nil, err
+		} else if partial, isPartial := feed.(stream.PartialFeed); isPartial {
+			return backup.MergeShards(ctx, findFeed, partial.Merger, allowsStale)
 		}
 		return feed.(serving.Dataset), nil // Both roles serve reads from their feed.
 	}, n.settings.ParseRow)

@@ -91,6 +91,11 @@ func (c *Change) applyTo(current *Document, voters []string) (*Document, error) 
 		if err := c.checkTopology(current.Topology, placement, voters); err != nil {
 			return nil, err
 		}
+		if clusterVersion := current.GetClusterVersion(); current.Topology.HasHead() && !placement.HasHead() &&
+			clusterVersion < version.Ranges {
+			return nil, fmt.Errorf("it leaves no head replica, which needs cluster_version=%d, and the cluster has %d; "+
+				"upgrade every node and run `freshpath cluster finalize`", version.Ranges, clusterVersion)
+		}
 		placement.Version, next.Topology = current.Topology.Version+1, placement
 	}
 	if c.ConfigText != nil && (*c.ConfigText != current.ConfigText || c.IsReapplied || c.UntypedViews != nil) {

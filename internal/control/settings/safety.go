@@ -117,8 +117,17 @@ func listTopologyRisks(previous, next *topology.Map) (risks []string) {
 		before, isFound := previous.FindNode(after.Name)
 		return isFound && before.Slots == after.Slots
 	}
-	if !slices.ContainsFunc(next.Nodes, func(node topology.Node) bool { return node.IsHead && hasData(node) }) {
+	if next.HasHead() && !slices.ContainsFunc(next.Nodes, func(node topology.Node) bool { return node.IsHead && hasData(node) }) {
 		risks = append(risks, "every head replica is new, so none has the data yet")
+	}
+	for _, part := range previous.DivideByReplicas(keyspace.AllSlots) {
+		if !next.HasHead() && !slices.ContainsFunc(next.Nodes, func(after topology.Node) bool {
+			before, _ := previous.FindNode(after.Name)
+			return after.Role == topology.RoleReplica && before.Slots.Covers(part) && after.Slots.Overlaps(part)
+		}) {
+			risks = append(risks, fmt.Sprintf("every replica of the slots %s is new, so none has the data yet", part))
+			break
+		}
 	}
 	for _, shard := range next.ListShards(topology.RoleCache, "") {
 		if previous.HasRole(topology.RoleView) && !slices.ContainsFunc(next.ListHolders(topology.RoleView, shard), hasData) {

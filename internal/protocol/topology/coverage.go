@@ -13,8 +13,13 @@ func (m *Map) CheckCoverage() error {
 	if len(m.ListHolders(RoleSource, keyspace.AllSlots)) == 0 {
 		return errors.New("at least one node must have role source")
 	}
-	if !slices.ContainsFunc(m.Nodes, func(node Node) bool { return node.IsHead }) {
-		return errors.New("at least one replica must have `is_head: true`, so that it holds every slot")
+	if !m.HasHead() && !m.HasRole(RoleGateway) {
+		return errors.New("without a gateway, at least one replica must have `is_head: true`, so that it follows the source")
+	}
+	for _, part := range slices.Concat(m.DivideByReplicas(keyspace.AllSlots), m.ListShards(RoleCache, "")) {
+		if len(m.ListHolders(RoleReplica, part)) == 0 {
+			return fmt.Errorf("no replica holds all of the slots %s", part)
+		}
 	}
 	hasBuilders := m.HasRole(RoleView)
 	for _, region := range m.ListRegions() {
@@ -29,6 +34,28 @@ func (m *Map) CheckCoverage() error {
 		}
 	}
 	return nil
+}
+
+// HasHead reports whether an active node is a head replica.
+func (m *Map) HasHead() bool {
+	return slices.ContainsFunc(m.Nodes, func(node Node) bool { return node.IsHead })
+}
+
+// DivideByReplicas divides slots, in ascending order, at every bound of an active replica. Each replica then holds
+// all or nothing of a part.
+func (m *Map) DivideByReplicas(slots keyspace.SlotRange) (parts []keyspace.SlotRange) {
+	bounds := []keyspace.Slot{slots.Start, slots.End}
+	for i := range m.Nodes {
+		if node := &m.Nodes[i]; node.Role == RoleReplica && node.Slots.Overlaps(slots) {
+			bounds = append(bounds, max(node.Slots.Start, slots.Start), min(node.Slots.End, slots.End))
+		}
+	}
+	slices.Sort(bounds)
+	bounds = slices.Compact(bounds)
+	for i := range bounds[1:] {
+		parts = append(parts, keyspace.SlotRange{Start: bounds[i], End: bounds[i+1]})
+	}
+	return parts
 }
 
 // HasRole reports whether an active node has role.

@@ -100,8 +100,8 @@ func (m *Map) SplitShard(role Role, region string, shard keyspace.SlotRange) boo
 }
 
 // CompleteNode chooses the name of a new node if it has none, and its slots if they are zero: all
-// slots for a source member and for a replica of a region that lacks heads, and otherwise the shard
-// that has the fewest nodes of the role in the region.
+// slots for a source member and for a replica of a region that lacks the heads of its cluster, and otherwise the
+// shard that has the fewest nodes of the role in the region.
 func (m *Map) CompleteNode(node Node) Node {
 	countNodes := func(isSelected func(Node) bool) int {
 		return len(slices.DeleteFunc(m.ListAllNodes(), func(other Node) bool {
@@ -116,13 +116,15 @@ func (m *Map) CompleteNode(node Node) Node {
 		return node
 	}
 	node.Slots = keyspace.AllSlots
-	if node.Role == RoleReplica && countNodes(func(other Node) bool { return other.IsHead }) < HeadCount {
+	if node.Role == RoleReplica && m.HasHead() && countNodes(func(other Node) bool { return other.IsHead }) < HeadCount {
 		node.IsHead = true
 		return node
 	}
 	shards := m.ListShards(node.Role, node.Region)
 	if node.Role == RoleReplica && m.ListShards(RoleCache, node.Region) != nil {
 		shards = m.ListShards(RoleCache, node.Region)
+	} else if node.Role == RoleReplica && !m.HasHead() {
+		shards = m.DivideByReplicas(keyspace.AllSlots)
 	}
 	countHolders := func(shard keyspace.SlotRange) int {
 		return countNodes(func(other Node) bool { return other.Slots.Covers(shard) })

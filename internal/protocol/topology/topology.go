@@ -34,7 +34,7 @@ const (
 	StateDrained State = "drained"
 )
 
-// HeadCount is the number of head replicas that a region is given.
+// HeadCount is the number of head replicas that a region without gateways is given.
 const HeadCount = 2
 
 // Node is one process of a cluster.

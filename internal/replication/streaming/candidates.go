@@ -35,6 +35,9 @@ func ListBaseCandidates(env *environment.Environment, slots keyspace.SlotRange) 
 	placement := env.Topology.Load()
 	candidates := stream.NewCandidates(stream.OrderByPreference(placement, env.Self,
 		placement.ListHolders(topology.RoleReplica, slots)))
+	if env.Self.Role == topology.RoleView {
+		candidates = append(candidates, ListMergers(placement, env.Self, slots)...)
+	}
 	if env.Config.Load().Escalation.MaxBypassBandwidth == 0 {
 		return candidates
 	}

@@ -30,6 +30,8 @@ func NewFollower(env *environment.Environment, pool *routing.Pool, options strea
 		CreateSpoolFile: node.createSpoolFile, ReportConflict: node.reportConflict,
 	}
 	if options.Request.Dataset == stream.BaseDataset {
+		// A cache needs a replica of its own slots anyway, for its fills.
+		options.Request.AcceptsMerge = env.Self.Role != topology.RoleCache
 		host.OnConnected = func(upstream topology.Node) { env.Freezes.Upstream.Store(&upstream) }
 	}
 	return stream.NewFollower(host, options)

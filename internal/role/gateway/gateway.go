@@ -3,7 +3,7 @@
 //
 // Invariants, with the tests that check them:
 //   - The source has one subscriber for each gateway, also while gateways fail (TestGatewayFaultsStayOffTheSource).
-//   - A restart costs no subscriber a reset (TestRestartContinuesFromHeads).
+//   - A restart costs no subscriber a reset (TestRestartContinuesFromReplicas).
 //   - Its age comes only from upstream watermarks (TestRestartDuringSourceOutage).
 package gateway
 
@@ -31,11 +31,11 @@ import (
 	"github.com/betterfield/freshpath/internal/write"
 )
 
-// A starting gateway waits startTimeout for the position of one of its region's heads, and then
-// otherHeadsTimeout for the others. Without any, its log starts some seconds back in the source's.
+// A starting gateway waits startTimeout for the position of one of its region's replicas of each shard, and then
+// otherReplicasTimeout for the others. Without any, its log starts some seconds back in the source's.
 const (
-	startTimeout      = 2 * time.Second
-	otherHeadsTimeout = 100 * time.Millisecond
+	startTimeout         = 2 * time.Second
+	otherReplicasTimeout = 100 * time.Millisecond
 )
 
 // Gateway is an environment.Role.
@@ -76,41 +76,59 @@ func (g *Gateway) Run(ctx context.Context) error {
 }
 
 func (g *Gateway) followSource(ctx context.Context) error {
-	position := g.fetchHeadPosition(ctx)
+	position := g.fetchStartPosition(ctx)
 	g.log.Reset(position)
 	g.log.tracker.Advance(position, freshness.Watermark{})
 	return g.follower.Run(ctx)
 }
 
-// fetchHeadPosition returns the highest position of the region's heads, or zero. Nodes without a gateway
-// converge on it, so a log that starts there reaches them all.
-func (g *Gateway) fetchHeadPosition(ctx context.Context) freshness.CommitIndex {
+// fetchStartPosition returns the highest position of the shard that is furthest behind in the region, or zero. Nodes
+// without a gateway converge on that of their shard's replicas, so a log that starts there reaches them all.
+func (g *Gateway) fetchStartPosition(ctx context.Context) (start freshness.CommitIndex) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	heads := g.env.Topology.Load().SelectNodes(func(node *topology.Node) bool { return node.IsHead && node.Region == g.env.Self.Region })
-	positions := make([]freshness.CommitIndex, len(heads)+1)
+	placement := g.env.Topology.Load()
+	parts := placement.DivideByReplicas(keyspace.AllSlots)
+	positions := make([]freshness.CommitIndex, len(parts))
+	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for i, head := range heads {
+	for _, replica := range placement.SelectNodes(func(node *topology.Node) bool {
+		return node.Role == topology.RoleReplica && node.Region == g.env.Self.Region
+	}) {
 		calls.Go(func() {
-			if status, err := stream.FetchStatus(ctx, g.env.Clock, g.pool.GetPeer(head.NodeAddress), &g.follower.Request); err == nil {
-				positions[i] = status.Position
-				time.AfterFunc(otherHeadsTimeout, cancel)
+			request := &stream.Request{Filter: change.Filter{Slots: replica.Slots}}
+			status, _ := stream.FetchStatus(ctx, g.env.Clock, g.pool.GetPeer(replica.NodeAddress), request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for i, part := range parts {
+				if replica.Slots.Covers(part) {
+					positions[i] = max(positions[i], status.Position)
+				}
+			}
+			if !slices.Contains(positions, 0) {
+				time.AfterFunc(otherReplicasTimeout, cancel)
 			}
 		})
 	}
 	calls.Wait()
-	return slices.Max(positions)
+	for _, position := range positions {
+		if start == 0 || position != 0 && position < start {
+			start = position
+		}
+	}
+	return start
 }
 
 // listCandidates returns the source members, and then the nodes that know its last changes and their age
 // while it is unreachable.
 func (g *Gateway) listCandidates() (candidates []stream.Candidate) {
 	placement := g.env.Topology.Load()
-	heads := placement.SelectNodes(func(node *topology.Node) bool { return node.IsHead })
-	for _, nodes := range [][]topology.Node{members.List(placement), placement.ListHolders(topology.RoleGateway, keyspace.AllSlots), heads} {
+	gateways := placement.ListHolders(topology.RoleGateway, keyspace.AllSlots)
+	replicas := placement.ListHolders(topology.RoleReplica, keyspace.AllSlots)
+	for _, nodes := range [][]topology.Node{members.List(placement), gateways, replicas} {
 		candidates = append(candidates, stream.NewCandidates(stream.OrderByPreference(placement, g.env.Self, nodes))...)
 	}
-	return candidates
+	return append(candidates, streaming.ListMergers(placement, g.env.Self, keyspace.AllSlots)...)
 }
 
 func (g *Gateway) findFeed(request *stream.Request) (stream.Feed, error) {
@@ -131,7 +149,7 @@ func (g *Gateway) GetStatus() environment.Status {
 	if upstream := g.follower.GetUpstream(); upstream != nil {
 		status.Details["upstream"] = upstream.Name
 	} else if !status.IsReady {
-		status.Details["waiting_for"] = "a source member, gateway or head replica that has data"
+		status.Details["waiting_for"] = "a source member, gateway or replica of each shard that has data"
 	}
 	return status
 }

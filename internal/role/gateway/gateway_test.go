@@ -137,7 +137,7 @@ func TestRestartDuringSourceOutage(t *testing.T) {
 	})
 }
 
-func TestRestartContinuesFromHeads(t *testing.T) {
+func TestRestartContinuesFromReplicas(t *testing.T) {
 	runCluster(t, func(_ *testing.T, c *cluster) {
 		for _, name := range gatewayNames {
 			c.nodes[name].stop()

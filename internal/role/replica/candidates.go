@@ -11,7 +11,20 @@ import (
 
 func (s *shard) listCandidates() []stream.Candidate {
 	placement := s.replica.env.Topology.Load()
-	return rankCandidates(placement, s.replica.env.FindSelf(placement), s.slots)
+	self := s.replica.env.FindSelf(placement)
+	candidates := rankCandidates(placement, self, s.slots)
+	// After a split, the nearest copy of the slots is this replica's earlier store.
+	if !s.isCaughtUp() && slices.ContainsFunc(s.replica.shards.Load(), func(other *shard) bool {
+		return other != s && other.slots.Covers(s.slots)
+	}) {
+		index := slices.IndexFunc(candidates, func(other stream.Candidate) bool {
+			return other.Node.Role == topology.RoleReplica || other.IsFallback
+		})
+		if index >= 0 && !placement.HasHead() {
+			candidates = slices.Insert(candidates, index, stream.Candidate{Node: self})
+		}
+	}
+	return candidates
 }
 
 // rankCandidates returns the upstreams for slots, the most preferred first. Other replicas supply snapshots
@@ -31,5 +44,6 @@ func rankCandidates(placement *topology.Map, self topology.Node, slots keyspace.
 	default:
 		gateways = nil
 	}
-	return slices.Concat(gateways, listReplicas(true), listReplicas(false), fallbacks)
+	return slices.Concat(gateways, listReplicas(true), listReplicas(false),
+		streaming.ListMergers(placement, self, slots), fallbacks)
 }

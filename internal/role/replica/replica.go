@@ -45,6 +45,7 @@ type Replica struct {
 	// storeSizes holds the size options of each store.
 	storeSizes storage.Options
 	pool       *routing.Pool
+	merger     *stream.Merger
 	metrics    metrics
 	// shards ends with the shard of the assigned slots. Shards of earlier assignments precede it, and
 	// serve until it has caught up.
@@ -54,6 +55,7 @@ type Replica struct {
 // New returns a Replica and registers its services. Run opens its files.
 func New(env *environment.Environment) (*Replica, error) {
 	r := &Replica{env: env, pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), shards: watch.NewValue[[]*shard](nil)}
+	r.merger = streaming.NewMerger(env, r.pool)
 	r.registerMetrics()
 	reader := &serving.Reader{Clock: env.Clock, Config: env.Config, FindDataset: r.findDataset, FloorTimeout: floorTimeout, StoreReads: serving.NewStoreReadLimit()}
 	serving.RegisterReadService(env, streaming.NewPublisher(env, r.FindFeed), reader)
@@ -167,5 +169,11 @@ func (r *Replica) FindFeed(request *stream.Request) (stream.Feed, error) {
 	if request.Dataset != stream.BaseDataset {
 		return nil, fmt.Errorf("dataset=%q is a view, which only view builders hold", request.Dataset)
 	}
-	return r.findStore(request.Filter.Slots)
+	shards, slots := r.shards.Load(), request.Filter.Slots
+	isHeld := slices.ContainsFunc(shards, func(s *shard) bool { return s.slots.Covers(slots) })
+	if isHeld || !request.AcceptsMerge || len(shards) == 0 {
+		return r.findStore(slots)
+	}
+	store, err := r.findStore(shards[0].slots)
+	return stream.PartialFeed{LocalStore: store, Merger: r.merger}, err
 }

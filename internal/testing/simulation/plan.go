@@ -75,7 +75,7 @@ func drawPlan(random *rand.Rand) plan {
 		}
 	}
 	// A further draw would change the faults of every seed.
-	p.isStandalone = len(p.faultKinds)%2 == 0
+	p.isStandalone, p.shape.KeepsHeads = len(p.faultKinds)%2 == 0, len(p.faultKinds)%3 == 0
 	return p
 }
 
