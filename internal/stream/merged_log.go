@@ -163,8 +163,8 @@ func (l *mergedLog) takeSegment(after freshness.CommitIndex) (change.Segment, er
 		if err := part.stream.checkLineage(part.lineage, merged.Through); err != nil {
 			return change.Segment{}, err
 		}
-		// Every part has the status rows. They follow the rows of their transaction, so the last part supplies them.
-		pieces = part.takePieces(pieces, merged.Through, i == len(l.parts)-1)
+		// Every part has the status rows. They precede the rows of their transaction, so the first part supplies them.
+		pieces = part.takePieces(pieces, merged.Through, i == 0)
 	}
 	slices.SortStableFunc(pieces, func(a, b transactionPiece) int { return cmp.Compare(a.index, b.index) })
 	for _, piece := range pieces {

@@ -116,14 +116,15 @@ func (m *Map) CompleteNode(node Node) Node {
 		return node
 	}
 	node.Slots = keyspace.AllSlots
-	if node.Role == RoleReplica && m.HasHead() && countNodes(func(other Node) bool { return other.IsHead }) < HeadCount {
+	usesHeads := m.HasHead() || !m.HasRole(RoleGateway)
+	if node.Role == RoleReplica && usesHeads && countNodes(func(other Node) bool { return other.IsHead }) < HeadCount {
 		node.IsHead = true
 		return node
 	}
 	shards := m.ListShards(node.Role, node.Region)
 	if node.Role == RoleReplica && m.ListShards(RoleCache, node.Region) != nil {
 		shards = m.ListShards(RoleCache, node.Region)
-	} else if node.Role == RoleReplica && !m.HasHead() {
+	} else if node.Role == RoleReplica && !usesHeads {
 		shards = m.DivideByReplicas(keyspace.AllSlots)
 	}
 	countHolders := func(shard keyspace.SlotRange) int {

@@ -56,14 +56,14 @@ func runFleet(r *run) {
 		lostCaches = append(lostCaches, caches[i].Name)
 	}
 	r.loseNodes("10% of the caches", lostCaches...)
-	r.loseNodes("a head of r1 and both of r2", "replica-r1-0", "replica-r2-0", "replica-r2-1")
+	r.loseNodes("a replica of r1 and two of r2", "replica-r1-0", "replica-r2-0", "replica-r2-1")
 	shape, lostNodes := r.scenario.setup.computeShape(&r.options), []string{"view-r1-0"}
 	for i := range shape.Replicas {
 		lostNodes = append(lostNodes, fmt.Sprint("replica-r3-", (i+1)*shape.Shards-1))
 	}
 	r.loseNodes("a builder and a shard's replicas", lostNodes...)
 	r.loseNodes("a gateway of r1 and both of r2", "gateway-r1-0", "gateway-r2-0", "gateway-r2-1")
-	r.expectFreshDuring("a head paused", calmDuration, func() { r.apply(localcluster.ActionPause, "replica-r3-0") })
+	r.expectFreshDuring("a replica paused", calmDuration, func() { r.apply(localcluster.ActionPause, "replica-r3-0") })
 	r.apply(localcluster.ActionResume, "replica-r3-0")
 	r.waitUntilCurrent("replica-r3-0")
 
@@ -82,7 +82,7 @@ func runFleet(r *run) {
 	r.cutOffLeadersRegion()
 
 	r.apply(localcluster.ActionKill, roleSource)
-	r.expectFresh("source down, with a head and the same caches killed", r.observe(func() {
+	r.expectFresh("source down, with a replica and the same caches killed", r.observe(func() {
 		r.sleep(outageDuration / 2)
 		r.apply(localcluster.ActionKill, append(lostCaches, "replica-r1-1")...)
 		r.sleep(outageDuration / 2)

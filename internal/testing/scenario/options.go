@@ -9,7 +9,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
-	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
@@ -29,8 +28,8 @@ const (
 	keysPerRequest = 10
 	// A fleet has ten stores for each cache of a region.
 	storesPerShard, minKeysPerShard = 100, 20_000
-	// minFleetShardCount leaves a shard none of whose replicas is a head.
-	minFleetShardCount = topology.HeadCount + 1
+	// minFleetShardCount lets runFleet lose the replicas of three shards.
+	minFleetShardCount = 3
 	// defaultCapShare is max_rate as a share of the keys read per second.
 	defaultCapShare = 0.025
 	// cachedShare is the share of the data that the caches of one region hold.

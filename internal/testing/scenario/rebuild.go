@@ -20,7 +20,7 @@ const (
 	slowedShareAtPeak = 0.05
 )
 
-// runRebuild wipes a head and a source member during a feed, and slows both so that their snapshots take
+// runRebuild wipes a replica and a source member during a feed, and slows both so that their snapshots take
 // longer than the log lasts.
 func runRebuild(r *run) {
 	r.measureCalm()
@@ -45,7 +45,7 @@ func runRebuild(r *run) {
 		r.reportValue("time until both have caught up, from 10 s after the slowdown", float64(r.waitUntilCurrent(names...)), formatLatency)
 	})
 	r.expectFresh("rebuild", rebuilding.Interval, pathOrders, pathPrices)
-	r.expectAtMost("snapshots that the head fetched", rebuilding.computeGrowth(metricSnapshots, roleSource)+rebuilding.computeGrowth(metricSnapshots, string(topology.RoleReplica)), 1, formatCount)
+	r.expectAtMost("snapshots that the replica fetched", rebuilding.computeGrowth(metricSnapshots, roleSource)+rebuilding.computeGrowth(metricSnapshots, string(topology.RoleReplica)), 1, formatCount)
 	for _, role := range []string{roleSource, string(topology.RoleReplica)} {
 		r.expectAtMost(role+": fullest disk", max(slowed.diskBytes[role], converging.diskBytes[role]), float64(r.scenario.setup.computeDiskBytes(&r.options)), formatBytes)
 	}
