@@ -193,10 +193,10 @@ func changeMembership(t *testing.T, shape localcluster.Shape, rates workload.Rat
 		require.Equal(t, upstreamRole == topology.RoleReplica, joined.IsHead)
 	})
 	if shape.Gateways > 0 {
-		run.runStep("kill and replace a head", func() {
+		run.runStep("kill and replace a replica", func() {
 			cluster.requireSuccess("fault kill replica-r1-0")
 			joined, _ := cluster.joinNode(topology.RoleReplica, "r1", "replica-r1-0")
-			require.True(t, joined.IsHead)
+			require.False(t, joined.IsHead)
 		})
 	}
 	run.runStep("split the shard", func() {
