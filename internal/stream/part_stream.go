@@ -34,7 +34,8 @@ func (f PartialFeed) openPart(ctx context.Context, part selectedPart, request *R
 	context.AfterFunc(ctx, conn.Close)
 	err = conn.Write(kindRequest, func(buffer []byte) []byte { return request.appendTo(buffer, f.Merger.Clock.Now()) })
 	go func() {
-		for watch.Sleep(ctx, probeInterval) && p.sendProbe(0) == nil {
+		for watch.Sleep(ctx, probeInterval) {
+			_ = p.sendProbe(0) // A failure closes the connection.
 		}
 	}()
 	return p, p.describeFailure(err)

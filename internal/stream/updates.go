@@ -85,12 +85,8 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 	var keepAliveAt, tickAt, firstTickAt time.Time
 	var watermarks watermarkPacer
 	for pending := &s.pending; ctx.Err() == nil; {
-		// A feed that was replaced or withdrawn stops being served.
-		if feed, err := s.FindFeed(&s.request); err != nil || feed.GetTracker() != s.tracker {
-			return errors.Join(err, fmt.Errorf("dataset=%q is no longer served", s.request.Dataset))
-		}
 		watermarkChanged := s.tracker.WatchWatermarks()
-		progress, progressChanged, err := s.limitProgress(pending.Through)
+		progress, progressChanged, err := s.watchServedProgress()
 		if err != nil {
 			return err
 		}
@@ -138,6 +134,14 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// watchServedProgress is limitProgress, but fails for a feed that was replaced or withdrawn.
+func (s *publication) watchServedProgress() (*freshness.Progress, <-chan struct{}, error) {
+	if feed, err := s.FindFeed(&s.request); err != nil || feed.GetTracker() != s.tracker {
+		return nil, nil, errors.Join(err, fmt.Errorf("dataset=%q is no longer served", s.request.Dataset))
+	}
+	return s.limitProgress(s.pending.Through)
 }
 
 // sendProgress sends the pending changes with the watermarks of progress.
