@@ -182,8 +182,12 @@ func TestResumedImportFencesLastTransactionOfKilledRun(t *testing.T) {
 	checkpoint, err := (&importCommand{Resume: true}).readCheckpoint(fileNames[0])
 	require.NoError(t, err)
 	c.requireSuccess("import --resume " + arguments)
-	_, err = client.NewSession().Commit(t.Context(), freshpath.Set("shelf:4999", []byte("late")), freshpath.RequestID(checkpoint.NextRequestID))
-	require.ErrorContains(t, err, "was used by a different transaction")
+	require.NotEmpty(t, checkpoint.Markers)
+	for _, marker := range checkpoint.Markers {
+		id := freshpath.RequestID(string(checkpoint.formatRequestID(marker)))
+		_, err = client.NewSession().Commit(t.Context(), freshpath.Set("shelf:4999", []byte("late")), id)
+		require.ErrorContains(t, err, "was used by a different transaction")
+	}
 	require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, ""))
 }
 

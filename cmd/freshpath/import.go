@@ -11,6 +11,8 @@ import (
 	"os"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/bulk"
@@ -18,9 +20,14 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/security"
+	"github.com/betterfield/freshpath/internal/store/sorter"
 )
 
-const maxReportedRows = 20
+const (
+	maxReportedRows = 20
+	// progressRowCount rows share one reading of the clock and of the context.
+	progressRowCount = 1024
+)
 
 type importCommand struct {
 	File string `arg:"" help:"CSV or JSON Lines; - for standard input."`
@@ -43,6 +50,8 @@ type importPlan struct {
 	rowCount    int
 	tables      map[string]bool
 	contentHash []byte
+	// sorted has the rows, unless the import is a dry run.
+	sorted *sorter.Sorter
 }
 
 func (p *importPlan) getFirstTable() string { return slices.Min(slices.Collect(maps.Keys(p.tables))) }
@@ -67,6 +76,10 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { _ = input.Close() }()
+	if !c.DryRun {
+		plan.sorted = sorter.New(vfs.Default, os.TempDir())
+		defer plan.sorted.DiscardRows()
+	}
 	plan.options.Quotes = c.Quotes
 	if plan.options.Quotes, err = rowfile.DetectQuotes(input.newReader(), plan.options); err == nil {
 		err = plan.checkRows(ctx, input, cfg)
@@ -93,7 +106,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		err = fmt.Errorf("nothing was imported from %s: %w", c.File, trimmedError{err})
 	} else {
-		err = c.writeRows(ctx, client.NewSession(), input, plan, checkpoint)
+		err = c.writeRows(ctx, client.NewSession(), plan, checkpoint)
 	}
 	if errors.Is(err, bulk.ErrChainBroken) {
 		return fmt.Errorf("%w; imported rows can be lost, so repeat the import without --resume", err)
@@ -101,14 +114,20 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	return err
 }
 
+// checkRows adds the rows to p.sorted, until one is invalid.
 func (p *importPlan) checkRows(ctx context.Context, input inputFile, cfg *config.Config) error {
 	var failures []error
-	hash, checked := sha256.New(), progress{verb: "checked"}
-	err := rowfile.ReadRows(io.TeeReader(input.newReader(), hash), p.options, func(row rowfile.Row) error {
+	var writer *sorter.Writer
+	if p.sorted != nil {
+		writer = p.sorted.NewWriter()
+	}
+	hash, checked, request := sha256.New(), progress{verb: "checked"}, &commit.Request{Writes: make([]commit.Write, 1)}
+	err := rowfile.ReadRows(io.TeeReader(input.newReader(), hash), p.options, func(row rowfile.Row) (err error) {
 		if _, isMarker := commit.CutMarkerKey(row.Key); isMarker {
 			row.Err = fmt.Errorf("key=%.80q is in the reserved table %q", row.Key, commit.MarkerTable)
 		} else if row.Err == nil {
-			row.Err = cfg.ValidateCommit(&commit.Request{Writes: []commit.Write{{Key: row.Key, Value: row.Value}}})
+			request.Writes[0] = commit.Write{Key: row.Key, Value: row.Value}
+			row.Err = cfg.ValidateCommit(request)
 		}
 		if row.Err != nil && len(failures) == maxReportedRows {
 			return errors.New("and more")
@@ -117,11 +136,47 @@ func (p *importPlan) checkRows(ctx context.Context, input inputFile, cfg *config
 		} else if table := keyspace.GetTable(row.Key); !p.tables[string(table)] {
 			p.tables[string(table)] = true
 		}
-		checked.addRows(1)
-		return context.Cause(ctx)
+		if writer != nil && len(failures) == 0 {
+			err = wrapSortFailure(writer.AddRow(row.Key, row.Value))
+		}
+		if p.rowCount++; err == nil && p.rowCount%progressRowCount == 0 {
+			checked.addRows(progressRowCount)
+			err = context.Cause(ctx)
+		}
+		return err
 	})
-	p.rowCount, p.contentHash = checked.rowCount, hash.Sum(nil)
+	if err == nil && writer != nil {
+		err = wrapSortFailure(writer.FlushRows())
+	}
+	p.contentHash = hash.Sum(nil)
 	return errors.Join(append(failures, err)...)
+}
+
+func wrapSortFailure(err error) error {
+	if err != nil {
+		return fmt.Errorf("sort the rows in directory=%s ($TMPDIR moves it): %w", os.TempDir(), err)
+	}
+	return nil
+}
+
+// addRows passes the sorted rows after the first skippedCount to writer.
+func (p *importPlan) addRows(ctx context.Context, writer *bulk.Writer, skippedCount int) error {
+	for rowIndex := 0; ; rowIndex++ {
+		key, value, err := p.sorted.PopRow()
+		switch {
+		case errors.Is(err, io.EOF):
+			return writer.Finish(ctx)
+		case err != nil:
+			return wrapSortFailure(err)
+		case rowIndex < skippedCount:
+			err = context.Cause(ctx)
+		default:
+			err = writer.AddRow(ctx, key, value)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // checkAccess finds a table that the credential cannot write before any row is written. With several
@@ -139,50 +194,36 @@ func (p *importPlan) checkAccess(ctx context.Context, client *freshpath.Client) 
 }
 
 func (c *importCommand) writeRows(
-	ctx context.Context, session *freshpath.Session, input inputFile, plan *importPlan, checkpoint *importCheckpoint,
-) (err error) {
-	skippedCount, visitedCount := checkpoint.RowCount, 0
+	ctx context.Context, session *freshpath.Session, plan *importPlan, checkpoint *importCheckpoint,
+) error {
+	skippedCount := checkpoint.RowCount
 	imported := progress{verb: "imported", rowCount: skippedCount, totalCount: plan.rowCount}
-	writer := bulk.NewWriter(session, bulk.Options{
-		RowsPerSecond: int(c.Rate), Marker: &checkpoint.Marker,
-		GetRequestID: func() []byte { return []byte(checkpoint.NextRequestID) },
+	writer := bulk.NewWriter(ctx, session, bulk.Options{
+		RowsPerSecond: int(c.Rate), Markers: checkpoint.Markers, GetRequestID: checkpoint.formatRequestID,
 		OnCommit: func(rowCount int) error {
 			imported.addRows(rowCount)
 			checkpoint.RowCount = imported.rowCount
 			return checkpoint.saveFile()
 		},
 	})
-	err = rowfile.ReadRows(input.newReader(), plan.options, func(row rowfile.Row) error {
-		visitedCount++
-		if row.Err != nil {
-			return fmt.Errorf("the file has changed: line %d: %w", row.Line, row.Err)
-		} else if visitedCount <= skippedCount {
-			return context.Cause(ctx)
-		}
-		return writer.AddRow(ctx, row.Key, row.Value)
-	})
-	if err == nil && visitedCount != plan.rowCount {
-		err = fmt.Errorf("the file has changed: it has %d rows, expected %d", visitedCount, plan.rowCount)
-	}
-	if err == nil {
-		err = writer.Finish(ctx)
-	}
+	defer writer.Stop()
+	err := plan.addRows(ctx, writer, skippedCount)
 	if errors.Is(err, bulk.ErrChainBroken) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("the import has stopped after %d of %d rows; continue it with --resume: %w",
 			imported.rowCount, plan.rowCount, trimmedError{err})
 	}
-	// A checkpoint must not outlive its marker, whose absence means a loss.
+	// A checkpoint must not outlive its markers, whose absence means a loss.
 	if err := os.RemoveAll(checkpoint.fileName); err != nil {
 		return wrapCheckpointFailure(err)
 	}
-	if err := checkpoint.Marker.DeleteRow(ctx, session); errors.Is(err, bulk.ErrChainBroken) {
+	if err := bulk.DeleteMarkers(ctx, session, checkpoint.Markers...); errors.Is(err, bulk.ErrChainBroken) {
 		return err
 	} else if err != nil {
-		fmt.Fprintf(os.Stderr, "every row has committed, but the import's marker may remain: %v\n", trimmedError{err})
+		fmt.Fprintf(os.Stderr, "every row has committed, but the import's markers may remain: %v\n", trimmedError{err})
 	}
-	return printImportSummary(imported.rowCount-skippedCount, skippedCount, writer.LastIndex)
+	return printImportSummary(plan.rowCount-skippedCount, skippedCount, writer.LastIndex)
 }
 
 func printImportSummary(rowCount, skippedCount int, lastIndex uint64) error {

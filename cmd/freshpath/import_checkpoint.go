@@ -10,29 +10,38 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/control/bulk"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 )
 
-// checkpointVersion 1 has no marker, so nothing shows that the source still has its rows.
-const checkpointVersion = 2
+// checkpointVersion 1 has no marker, so nothing shows that the source still has its rows. Version 2 counts in file order.
+const checkpointVersion = 3
 
 // importCheckpoint is the content of a checkpoint file.
 type importCheckpoint struct {
 	FormatVersion int `json:"format_version"`
-	RowCount      int `json:"row_count"`
-	// NextRequestID is that of the transaction after RowCount, which may be in flight.
-	NextRequestID string      `json:"next_request_id"`
-	Marker        bulk.Marker `json:"marker"`
-	fileName      string
+	// RowCount counts distinct keys in ascending order.
+	RowCount int `json:"row_count"`
+	// RunID is random, and a part of each request ID.
+	RunID string `json:"run_id"`
+	// Markers cover the rows through RowCount. The successor of each may be in flight.
+	Markers  []bulk.Marker `json:"markers"`
+	fileName string
+}
+
+// formatRequestID returns that of the transaction after marker.
+func (c *importCheckpoint) formatRequestID(marker bulk.Marker) []byte {
+	return fmt.Appendf(nil, "%s:%.13s:%d", c.RunID, marker.ChainID, marker.Sequence)
 }
 
 func (c *importCheckpoint) saveFile() error {
-	c.FormatVersion, c.NextRequestID = checkpointVersion, rand.Text()
+	c.FormatVersion = checkpointVersion
 	return wrapCheckpointFailure(atomicfile.WriteJSON(vfs.Default, c.fileName, c))
 }
 
@@ -75,7 +84,7 @@ func (c *importCommand) readCheckpoint(fileName string) (*importCheckpoint, erro
 		return nil, fmt.Errorf("file=%s is not a checkpoint with format_version=%d; repeat the import without --resume",
 			fileName, checkpointVersion)
 	}
-	if checkpoint.Marker.Sequence == 0 {
+	if !slices.ContainsFunc(checkpoint.Markers, func(marker bulk.Marker) bool { return marker.Sequence > 0 }) {
 		checkpoint.RowCount = 0
 	}
 	return checkpoint, nil
@@ -94,20 +103,31 @@ func (c *importCommand) openCheckpoint(
 		return nil, err
 	}
 	session := client.NewSession()
-	// The last transaction of a run that was killed could otherwise overwrite the rows that follow it.
-	if checkpoint.NextRequestID != "" {
-		if err := bulk.FenceRequestID(ctx, session, checkpoint.NextRequestID, plan.getFirstTable()); err != nil {
-			return nil, fmt.Errorf("end the last transaction of the earlier import: %w", err)
+	// The last transactions of a run that was killed could otherwise commit after this one has ended.
+	if err := checkpoint.visitMarkers(func(marker *bulk.Marker) error {
+		return bulk.FenceRequestID(ctx, session, string(checkpoint.formatRequestID(*marker)), plan.getFirstTable())
+	}); err != nil {
+		return nil, fmt.Errorf("end the last transactions of the earlier import: %w", err)
+	}
+	err = checkpoint.visitMarkers(func(marker *bulk.Marker) (err error) {
+		if *marker, err = marker.FindLatest(ctx, session); checkpoint.RowCount == 0 {
+			_ = bulk.DeleteMarkers(ctx, session, *marker) // The source prunes a row that remains.
 		}
-	}
-	if checkpoint.Marker.ChainID != "" {
-		checkpoint.Marker, err = checkpoint.Marker.FindLatest(ctx, session)
-	}
-	if checkpoint.RowCount == 0 {
-		_ = checkpoint.Marker.DeleteRow(ctx, session) // The source prunes a row that remains.
-		checkpoint.Marker = bulk.NewMarker(plan.getFirstTable())
+		return err
+	})
+	if checkpoint.RunID = rand.Text(); checkpoint.RowCount == 0 {
+		checkpoint.Markers = bulk.NewMarkers(plan.getFirstTable())
 	} else if err != nil {
 		return nil, fmt.Errorf("verify the checkpoint of the earlier import: %w", err)
 	}
 	return checkpoint, checkpoint.saveFile()
+}
+
+// visitMarkers makes its calls concurrently, and returns the first error.
+func (c *importCheckpoint) visitMarkers(visit func(*bulk.Marker) error) error {
+	var group errgroup.Group
+	for i := range c.Markers {
+		group.Go(func() error { return visit(&c.Markers[i]) })
+	}
+	return group.Wait()
 }

@@ -64,10 +64,16 @@ func TestResumedImportFailsAfterAcceptedLoss(t *testing.T) {
 
 // startChain returns a function that commits one row, in a transaction that follows marker.
 func startChain(t *testing.T, session *freshpath.Session, marker *bulk.Marker, getID func() []byte) func() error {
-	writer := bulk.NewWriter(session, bulk.Options{
-		Marker: marker, GetRequestID: getID, OnCommit: func(int) error { return nil },
-	})
 	return func() error {
+		markers := []bulk.Marker{*marker}
+		writer := bulk.NewWriter(t.Context(), session, bulk.Options{
+			Markers: markers, GetRequestID: func(bulk.Marker) []byte { return getID() },
+			OnCommit: func(int) error {
+				*marker = markers[0]
+				return nil
+			},
+		})
+		defer writer.Stop()
 		return errors.Join(writer.AddRow(t.Context(), []byte("price:a"), []byte("1")), writer.Flush(t.Context()))
 	}
 }
@@ -88,7 +94,7 @@ func TestMarkerShowsTheLossOfOneTransaction(t *testing.T) {
 	c.waitForCommit()
 
 	require.ErrorIs(t, writeRow(), bulk.ErrChainBroken)
-	require.ErrorIs(t, marker.DeleteRow(t.Context(), session), bulk.ErrChainBroken)
+	require.ErrorIs(t, bulk.DeleteMarkers(t.Context(), session, marker), bulk.ErrChainBroken)
 	_, err := marker.FindLatest(t.Context(), session)
 	require.ErrorIs(t, err, bulk.ErrChainBroken)
 	// A checkpoint can be one transaction behind the source.
@@ -99,7 +105,7 @@ func TestMarkerShowsTheLossOfOneTransaction(t *testing.T) {
 	}
 	require.Contains(t, c.requireSuccess("backup --timeout 1m "+filepath.Join(t.TempDir(), "backup")), "saved 2 rows")
 	c.requireFailure("import --format csv "+writeFile(t, "key,value\n"+second.GetKey()+",\n"), "reserved table")
-	require.NoError(t, second.DeleteRow(t.Context(), session))
+	require.NoError(t, bulk.DeleteMarkers(t.Context(), session, second))
 	_, err = first.FindLatest(t.Context(), session)
 	require.ErrorIs(t, err, bulk.ErrChainBroken, "a row of the chain has remained")
 }
@@ -112,7 +118,7 @@ func TestMarkerNeedsOnlyWriteAccessToItsTable(t *testing.T) {
 	writeRow := startChain(t, session, &marker, newRequestID)
 	require.NoError(t, errors.Join(writeRow(), writeRow()))
 	_, err := marker.FindLatest(t.Context(), session)
-	require.NoError(t, errors.Join(err, marker.DeleteRow(t.Context(), session)))
+	require.NoError(t, errors.Join(err, bulk.DeleteMarkers(t.Context(), session, marker)))
 
 	foreignKey := bulk.NewMarker("stock").GetKey()
 	for _, operation := range []freshpath.Operation{freshpath.Delete(foreignKey), freshpath.IfVersion(foreignKey, 0)} {

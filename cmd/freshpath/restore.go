@@ -234,20 +234,24 @@ func (r *restoreRun) writeRows(ctx context.Context, cluster *fleet.Fleet, restor
 		return err
 	}
 	defer func() { _ = client.Close() }()
-	marker := bulk.NewMarker("restore") // A restore may write any table.
-	writer := bulk.NewWriter(client.NewSession(), bulk.Options{
-		RowsPerSecond: int(r.Rate), Marker: &marker,
-		GetRequestID: func() []byte { return commit.NewRestoreID(r.state.RunID) },
+	writer := bulk.NewWriter(ctx, client.NewSession(), bulk.Options{
+		RowsPerSecond: int(r.Rate), Markers: bulk.NewMarkers("restore"), // A restore may write any table.
+		GetRequestID: func(bulk.Marker) []byte { return commit.NewRestoreID(r.state.RunID) },
 		OnCommit: func(rowCount int) error {
 			restored.addRows(rowCount)
 			return nil
 		},
 	})
+	defer writer.Stop()
 	addRow := func(row change.Change) error { return writer.AddRow(ctx, row.Key, row.Value) }
 	if _, err := visitBackup(r.input.newReader(), addRow); err != nil {
 		return err
 	}
 	if err := writer.Flush(ctx); err != nil {
+		return err
+	}
+	marker, err := writer.JoinChains(ctx)
+	if err != nil {
 		return err
 	}
 	if r.state.IsComplete = true; marker.Sequence > 0 {

@@ -27,6 +27,14 @@ type Marker struct {
 // NewMarker returns that of an empty chain, whose writer needs write access to table.
 func NewMarker(table string) Marker { return Marker{Table: table, ChainID: rand.Text()} }
 
+// NewMarkers returns as many empty chains as a Writer can use.
+func NewMarkers(table string) (markers []Marker) {
+	for range maxChainCount {
+		markers = append(markers, NewMarker(table))
+	}
+	return markers
+}
+
 // GetKey returns that of the row, which an empty chain does not have.
 func (m Marker) GetKey() string { return commit.FormatMarkerKey(m.Table, m.ChainID, m.Sequence) }
 
@@ -42,10 +50,10 @@ func (m Marker) appendRemoval(operations ...freshpath.Operation) []freshpath.Ope
 	return append(operations, freshpath.IfVersion(m.GetKey(), m.Version), freshpath.Delete(m.GetKey()))
 }
 
-// wrapConflict takes the result of a transaction whose only condition is on m.
+// wrapConflict takes the result of a transaction whose conditions are on m and on earlier markers.
 func (m Marker) wrapConflict(err error) error {
 	if errors.Is(err, freshpath.ErrConflict) {
-		return fmt.Errorf("the source lacks the marker of commit_index=%d: %w", m.Version, ErrChainBroken)
+		return fmt.Errorf("the source lacks a marker through commit_index=%d: %w", m.Version, ErrChainBroken)
 	}
 	return err
 }
@@ -55,7 +63,7 @@ func (m Marker) wrapConflict(err error) error {
 func (m Marker) FindLatest(ctx context.Context, session *freshpath.Session) (Marker, error) {
 	nextKey := m.buildSuccessor(0).GetKey()
 	// A transaction needs a write. This one changes no row.
-	_, err := commitWithRetries(ctx, session, freshpath.Delete(NewMarker(m.Table).GetKey()),
+	_, err := commitWithRetries(ctx, ctx, session, freshpath.Delete(NewMarker(m.Table).GetKey()),
 		freshpath.IfVersion(m.GetKey(), m.Version), freshpath.IfVersion(nextKey, 0))
 	if conflictError, isConflict := errors.AsType[*freshpath.ConflictError](err); isConflict {
 		for _, conflict := range conflictError.Conflicts {
@@ -67,11 +75,21 @@ func (m Marker) FindLatest(ctx context.Context, session *freshpath.Session) (Mar
 	return m, m.wrapConflict(err)
 }
 
-// DeleteRow ends the chain.
-func (m Marker) DeleteRow(ctx context.Context, session *freshpath.Session) error {
-	if m.Sequence == 0 {
+// DeleteMarkers ends the chains of markers, unless one of them is broken.
+func DeleteMarkers(ctx context.Context, session *freshpath.Session, markers ...Marker) error {
+	operations, latest := buildRemovals(markers)
+	if len(operations) == 0 {
 		return nil
 	}
-	_, err := session.Commit(ctx, m.appendRemoval()...)
-	return m.wrapConflict(err)
+	_, err := session.Commit(ctx, operations...)
+	return latest.wrapConflict(err)
+}
+
+func buildRemovals(markers []Marker) (operations []freshpath.Operation, latest Marker) {
+	for _, marker := range markers {
+		if operations = marker.appendRemoval(operations...); marker.Version > latest.Version {
+			latest = marker
+		}
+	}
+	return operations, latest
 }

@@ -43,13 +43,13 @@ func (h *csvHeader) isTitle(record *csvRecord) bool {
 
 // parseNames returns nil unless fields name every required column.
 func (m *mapping) parseNames(fields []string) (names []string) {
-	lacksColumn := func(name string) bool {
+	lacksColumn := func(required column) bool {
 		return !slices.ContainsFunc(fields, func(field string) bool {
 			field = strings.TrimSpace(field)
-			return strings.EqualFold(field, name) || strings.EqualFold(field, name+base64Suffix)
+			return strings.EqualFold(field, required.name) || strings.EqualFold(field, required.encodedName)
 		})
 	}
-	if lacksColumn(m.ValueColumn) || slices.ContainsFunc(m.keyColumns, lacksColumn) {
+	if slices.ContainsFunc(m.columns, lacksColumn) {
 		return nil
 	}
 	for len(fields) > 0 && !hasText(fields[len(fields)-1]) {

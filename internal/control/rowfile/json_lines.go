@@ -13,6 +13,12 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/jsontext"
 )
 
+// jsonMember has a normalized name.
+type jsonMember struct {
+	name  string
+	value gjson.Result
+}
+
 func (m *mapping) readJSONLines(lines *lineReader, visit func(Row) error) error {
 	for {
 		text, err := lines.readLine()
@@ -38,11 +44,14 @@ func (m *mapping) buildJSONRow(line int, text string) Row {
 	case !json.Valid([]byte(text)):
 		return Row{Line: line, Err: fmt.Errorf("expected one whole JSON object a line: %w", json.Unmarshal([]byte(text), new(any)))}
 	}
-	object := gjson.Parse(text)
+	m.members = m.members[:0]
+	for name, value := range gjson.Parse(text).ForEach {
+		m.members = append(m.members, jsonMember{name: normalizeName(name.Str), value: value})
+	}
 	return m.buildRow(line, func(name string) (column string, isFound bool, err error) {
-		for fieldName, field := range object.ForEach {
-			switch {
-			case normalizeName(fieldName.Str) != name || field.Type == gjson.Null:
+		for i := range m.members {
+			switch field := &m.members[i].value; {
+			case m.members[i].name != name || field.Type == gjson.Null:
 			case isFound:
 				return "", false, fmt.Errorf("field %q appears twice", name)
 			case field.Type == gjson.String:

@@ -41,7 +41,9 @@ func DetectQuotes(input io.Reader, options Options) (QuoteRule, error) {
 		} else if err != nil {
 			return "", err
 		}
-		evidence.addRecord(record)
+		if evidence.addRecord(record); evidence.truncatedField == nil && !strings.Contains(record.lines[0], `"`) {
+			lines.skipUnquotedLines()
+		}
 	}
 }
 

@@ -35,6 +35,9 @@ const (
 	// base64Suffix names the column that replaces another for bytes that the format cannot hold.
 	base64Suffix = "_base64"
 	utf8Mark     = "\ufeff"
+	// placeholder stands for a column in a key template. No command line can contain it.
+	placeholder     = "\x00"
+	readBufferBytes = 64 << 10
 )
 
 // Options say how to read a file.
@@ -69,7 +72,7 @@ type Row struct {
 	Err        error
 }
 
-// ReadRows calls visit, which may keep its argument, for each row that is neither blank nor a header.
+// ReadRows calls visit for each row that is neither blank nor a header. Its bytes are valid during the call.
 // It returns the first error of visit, or one that makes the rest of the file unreadable.
 func ReadRows(input io.Reader, options Options, visit func(Row) error) error {
 	m, lines, err := openFile(input, options)
@@ -88,11 +91,11 @@ func openFile(input io.Reader, options Options) (*mapping, *lineReader, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	os.Expand(options.KeyTemplate, func(name string) string {
-		m.keyColumns = append(m.keyColumns, normalizeName(name))
-		return ""
-	})
-	m.ValueColumn = normalizeName(m.ValueColumn)
+	m.keyLiterals = strings.Split(os.Expand(options.KeyTemplate, func(name string) string {
+		m.keyColumns, m.columns = append(m.keyColumns, normalizeName(name)), append(m.columns, newColumn(name))
+		return placeholder
+	}), placeholder)
+	m.ValueColumn, m.columns = normalizeName(m.ValueColumn), append(m.columns, newColumn(m.ValueColumn))
 	if len(m.keyColumns) == 0 {
 		return nil, nil, fmt.Errorf("key template %q names no column, expected $name or ${name} in it", options.KeyTemplate)
 	}
@@ -125,43 +128,56 @@ func normalizeName(name string) string { return strings.ToLower(strings.TrimSpac
 type mapping struct {
 	Options
 	keyColumns []string
+	// columns are those of the key, and then that of the value. keyLiterals are the text around the former.
+	columns     []column
+	keyLiterals []string
+	// rowBytes and members are scratch memory.
+	rowBytes []byte
+	members  []jsonMember
 	// isTranscoded says that the file is not in UTF-8, so U+FFFD stands for bytes that its decoder has rejected.
 	isTranscoded bool
+}
+
+// column has the normalized names under which a part of a row can appear.
+type column struct{ name, encodedName string }
+
+func newColumn(name string) column {
+	return column{name: normalizeName(name), encodedName: normalizeName(name) + base64Suffix}
 }
 
 // record returns the text of the column with a normalized name.
 type record func(name string) (text string, isFound bool, err error)
 
 func (m *mapping) buildRow(line int, getColumn record) Row {
-	var keyErr error
-	key := os.Expand(m.KeyTemplate, func(name string) string {
-		text, err := m.decodeColumn(getColumn, normalizeName(name), true)
+	m.rowBytes = append(m.rowBytes[:0], m.keyLiterals[0]...)
+	for i, name := range m.keyColumns {
+		text, err := m.decodeColumn(getColumn, m.columns[i], true)
 		if err == nil && text == "" {
 			err = fmt.Errorf("column %q of the key is empty", name)
 		}
-		if keyErr == nil {
-			keyErr = err
+		if err != nil {
+			return Row{Line: line, Err: err}
 		}
-		return text
-	})
-	if keyErr != nil {
-		return Row{Line: line, Err: keyErr}
+		m.rowBytes = append(append(m.rowBytes, text...), m.keyLiterals[i+1]...)
 	}
-	value, err := m.decodeColumn(getColumn, m.ValueColumn, false)
+	value, err := m.decodeColumn(getColumn, m.columns[len(m.keyColumns)], false)
 	if err != nil {
 		return Row{Line: line, Err: err}
 	}
-	return Row{Line: line, Key: []byte(key), Value: []byte(value)}
+	keyLength := len(m.rowBytes)
+	m.rowBytes = append(m.rowBytes, value...)
+	return Row{Line: line, Key: m.rowBytes[:keyLength:keyLength], Value: m.rowBytes[keyLength:]}
 }
 
 var errInvalidUTF8 = errors.New("the text is not UTF-8; pass --encoding, such as windows-1252")
 
-func (m *mapping) decodeColumn(getColumn record, name string, trimsSpace bool) (string, error) {
+func (m *mapping) decodeColumn(getColumn record, selected column, trimsSpace bool) (string, error) {
+	name := selected.name
 	text, hasText, textErr := getColumn(name)
-	encoded, hasEncoded, encodedErr := getColumn(name + base64Suffix)
-	switch err := errors.Join(textErr, encodedErr); {
-	case err != nil:
-		return "", err
+	encoded, hasEncoded, encodedErr := getColumn(selected.encodedName)
+	switch {
+	case textErr != nil || encodedErr != nil:
+		return "", errors.Join(textErr, encodedErr)
 	case !hasText && !hasEncoded:
 		return "", fmt.Errorf("column %q is missing", name)
 	case text != "" && encoded != "":

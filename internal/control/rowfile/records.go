@@ -2,6 +2,7 @@ package rowfile
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -26,7 +27,7 @@ type lineReader struct {
 
 func newLineReader(input io.Reader) *lineReader {
 	limiter := &rowLimiter{input: input}
-	return &lineReader{input: bufio.NewReader(limiter), limiter: limiter}
+	return &lineReader{input: bufio.NewReaderSize(limiter, readBufferBytes), limiter: limiter}
 }
 
 // readLine returns the next line with its ending, or io.EOF.
@@ -40,6 +41,14 @@ func (r *lineReader) readLine() (string, error) {
 	}
 	r.lineCount++
 	return text, nil
+}
+
+// skipUnquotedLines drops the buffered lines before the first that has a quote.
+func (r *lineReader) skipUnquotedLines() {
+	buffered, _ := r.input.Peek(r.input.Buffered()) // Neither call reads, so neither can fail.
+	buffered, _, _ = bytes.Cut(buffered, []byte(`"`))
+	r.lineCount += bytes.Count(buffered, []byte("\n"))
+	_, _ = r.input.Discard(bytes.LastIndexByte(buffered, '\n') + 1)
 }
 
 func trimLineEnding(text string) string {

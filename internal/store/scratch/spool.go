@@ -1,6 +1,7 @@
 package scratch
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -33,6 +34,18 @@ func CreateSpool(fileSystem vfs.FS, path string) (*Spool, error) {
 		return nil, err
 	}
 	return &Spool{fileSystem: fileSystem, path: path, file: file}, nil
+}
+
+// CreateUnlinkedSpool returns a file in directory that a crash does not leave behind.
+func CreateUnlinkedSpool(fileSystem vfs.FS, directory string) (*Spool, error) {
+	path := fileSystem.PathJoin(directory, ".spool-"+rand.Text())
+	file, err := CreateSpool(fileSystem, path)
+	if err == nil {
+		if err = fileSystem.Remove(path); err != nil {
+			_ = file.Close()
+		}
+	}
+	return file, err
 }
 
 // AppendRecord copies record. After an error it must not be called again, but earlier records can be read.

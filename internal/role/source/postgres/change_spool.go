@@ -44,36 +44,21 @@ type spoolMark struct{ sequence, byteCount int }
 
 // createChangeSpool returns nil if it cannot create a file.
 func createChangeSpool(env *environment.Environment) *changeSpool {
-	file, err := createUnlinkedSpool(env)
+	file, err := scratch.CreateUnlinkedSpool(env.FileSystem, env.DataDirectory)
 	if err != nil {
 		return nil
 	}
 	return &changeSpool{file: file}
 }
 
-// appendOptional keeps nil apart from an empty value.
-func appendOptional(buffer, value []byte) []byte {
-	return codec.AppendBytes(codec.AppendBool(buffer, value != nil), value)
-}
-
-// readOptional returns a value that aliases the input.
-func readOptional(decoder *codec.Decoder) []byte {
-	if isPresent, value := decoder.ReadBool(), decoder.ReadBytes(); isPresent && len(value) == 0 {
-		return []byte{}
-	} else if isPresent {
-		return value
-	}
-	return nil
-}
-
 func (s *changeSpool) appendEntry(sequence int, key, value []byte, partial *partialRow) {
 	s.buffer = codec.AppendUint(codec.AppendBool(s.buffer, true), sequence)
-	s.buffer = codec.AppendBool(appendOptional(codec.AppendBytes(s.buffer, key), value), partial != nil)
+	s.buffer = codec.AppendBool(codec.AppendOptional(codec.AppendBytes(s.buffer, key), value), partial != nil)
 	if s.hasOtherCalls = s.hasOtherCalls || partial != nil || len(key) == 0; partial != nil {
 		s.buffer = codec.AppendUint(codec.AppendBytes(s.buffer, partial.sourceKey), partial.formatIndex)
 		s.buffer = codec.AppendUint(s.buffer, len(partial.fields))
 		for _, field := range partial.fields {
-			s.buffer = codec.AppendBool(appendOptional(s.buffer, field.Text), field.IsUnchanged)
+			s.buffer = codec.AppendBool(codec.AppendOptional(s.buffer, field.Text), field.IsUnchanged)
 		}
 	}
 	s.last = spoolMark{sequence: sequence, byteCount: s.last.byteCount + computeEntrySize(len(key)+len(value), partial)}
@@ -154,11 +139,11 @@ func (c *spooledCall) decode(decoder *codec.Decoder) {
 	if *c = (spooledCall{isEntry: decoder.ReadBool(), sequence: int(decoder.ReadUint())}); !c.isEntry {
 		return
 	}
-	if c.key, c.value = decoder.ReadBytes(), readOptional(decoder); decoder.ReadBool() {
+	if c.key, c.value = decoder.ReadBytes(), decoder.ReadOptional(); decoder.ReadBool() {
 		c.sourceKey, c.formatIndex = decoder.ReadBytes(), int(decoder.ReadUint())
 		c.fields = make([]catalog.Field, decoder.ReadCount())
 		for i := range c.fields {
-			c.fields[i] = catalog.Field{Text: readOptional(decoder), IsUnchanged: decoder.ReadBool()}
+			c.fields[i] = catalog.Field{Text: decoder.ReadOptional(), IsUnchanged: decoder.ReadBool()}
 		}
 	}
 }

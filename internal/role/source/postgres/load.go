@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+	"github.com/betterfield/freshpath/internal/store/sorter"
 )
 
 const (
@@ -126,27 +127,27 @@ func (s *session) runWithKeepAlive(ctx context.Context, run func(context.Context
 
 // takeSnapshot loads the tables of records. It adds each one that it cannot read to reloadCauses.
 func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, reloadCauses map[string]string) error {
-	sorter := s.newSorter()
-	defer sorter.discard()
+	sorted := s.newSorter()
+	defer sorted.DiscardRows()
 	start, err := s.createSlot(ctx, true)
 	if err != nil {
 		return err
 	}
 	state := s.newCheckpoint(commitID{lsn: start})
 	index := state.computeIndex(start)
-	writer := sorter.newWriter()
-	if err := cmp.Or(writer.addRow(lineageKey, newLineage(index).AppendTo(nil)), writer.flushRows()); err != nil {
+	writer := sorted.NewWriter()
+	if err := cmp.Or(writer.AddRow(lineageKey, newLineage(index).AppendTo(nil)), writer.FlushRows()); err != nil {
 		return err
 	}
 	// The control connection holds the exclusive lock meanwhile, so a stalled WAL sender would block every connector.
-	readTables := func(ctx context.Context) error { return s.readTables(ctx, records, sorter, reloadCauses) }
+	readTables := func(ctx context.Context) error { return s.readTables(ctx, records, sorted, reloadCauses) }
 	if err := s.streamReader.runWithTimeout(ctx, s.loadSilenceTimeout, readTables); err != nil {
 		return err
 	}
 	rows := change.Batch(nil).AppendSet(index, checkpointKey, state.appendTo(nil))
 	return s.restoreRows(ctx, index, func() (change.Batch, error) {
 		for len(rows) < batchBytes {
-			key, value, err := sorter.popRow()
+			key, value, err := sorted.PopRow()
 			if errors.Is(err, io.EOF) && len(rows) > 0 {
 				break
 			} else if err != nil {
@@ -160,8 +161,8 @@ func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, 
 	})
 }
 
-// readTables adds the rows of records to sorter, and ends the transaction that createSlot began.
-func (s *session) readTables(ctx context.Context, records map[string]*record, sorter *sorter, reloadCauses map[string]string) error {
+// readTables adds the rows of records to sorted, and ends the transaction that createSlot began.
+func (s *session) readTables(ctx context.Context, records map[string]*record, sorted *sorter.Sorter, reloadCauses map[string]string) error {
 	const savepointSQL = "SET LOCAL lock_timeout = '" + tableLockTimeout + "'; SAVEPOINT before_read"
 	results, err := s.stream.Exec(ctx, "SELECT pg_export_snapshot(); "+savepointSQL).ReadAll()
 	if err != nil {
@@ -180,7 +181,7 @@ func (s *session) readTables(ctx context.Context, records map[string]*record, so
 		}
 		reader := tableReader{conn: s.stream, encoding: s.encoding, shape: table.Shape, isInSnapshot: true,
 			findRole: findRole}
-		sink := &tableSink{sorter: sorter, name: name, hasLeafIndex: table.HasLeafIndex, indexesFailures: true}
+		sink := &tableSink{Sorter: sorted, name: name, hasLeafIndex: table.HasLeafIndex, indexesFailures: true}
 		return reader.readInChunks(ctx, sink, func(ctx context.Context, read readFunction) error {
 			return s.runOnNewConnection(ctx, func(ctx context.Context, helper *loader) error {
 				further := reader

@@ -9,14 +9,19 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
+	"github.com/betterfield/freshpath/internal/store/sorter"
 	"github.com/betterfield/freshpath/internal/store/storage"
 )
+
+func (c *Connector) newSorter() *sorter.Sorter {
+	return sorter.New(c.env.FileSystem, c.env.DataDirectory)
+}
 
 // loadTable emits the rows of a backlog if this connector knows them, and otherwise those that differ from the
 // database.
 func (l *loader) loadTable(ctx context.Context) error {
 	sorted := l.newSorter()
-	defer sorted.discard()
+	defer sorted.DiscardRows()
 	patches := l.newPatchWriter(patchDeltas)
 	if l.table.Mapping == "" {
 		patches.kind = patchRows
@@ -28,7 +33,7 @@ func (l *loader) loadTable(ctx context.Context) error {
 			err = l.deleteLeafEntries(ctx, patches)
 		}
 	} else if err == nil {
-		sorted.discard()
+		sorted.DiscardRows()
 		if err = l.sortTable(ctx, sorted); err == nil {
 			err = l.emitDifferences(ctx, sorted, patches)
 		}
@@ -47,9 +52,9 @@ func (l *loader) loadTable(ctx context.Context) error {
 }
 
 // sortBacklog reports whether it has added every change of the table's backlog to sorted.
-func (l *loader) sortBacklog(ctx context.Context, sorted *sorter, patches *patchWriter) (isKnown bool, err error) {
-	writer := sorted.newWriter()
-	addRow := func(key, value []byte) error { return cmp.Or(writer.addRow(key, value), patches.sendIfDue(ctx)) }
+func (l *loader) sortBacklog(ctx context.Context, sorted *sorter.Sorter, patches *patchWriter) (isKnown bool, err error) {
+	writer := sorted.NewWriter()
+	addRow := func(key, value []byte) error { return cmp.Or(writer.AddRow(key, value), patches.sendIfDue(ctx)) }
 	if log := l.table.takeBacklogLog(); log != nil {
 		defer log.closeSpool()
 		err = log.visitEntries(addRow)
@@ -66,7 +71,7 @@ func (l *loader) sortBacklog(ctx context.Context, sorted *sorter, patches *patch
 	if errors.Is(err, errKeyInDefaultLeaf) {
 		return false, nil
 	}
-	return true, cmp.Or(err, writer.flushRows())
+	return true, cmp.Or(err, writer.FlushRows())
 }
 
 // deleteLeafEntries must follow the deletes of the rows of a backlog's leaves, which another attempt finds by them.
@@ -81,7 +86,7 @@ func (l *loader) deleteLeafEntries(ctx context.Context, patches *patchWriter) (e
 	return err
 }
 
-func (l *loader) sortTable(ctx context.Context, sorted *sorter) error {
+func (l *loader) sortTable(ctx context.Context, sorted *sorter.Sorter) error {
 	if l.table.Shape == nil {
 		return nil
 	}
@@ -92,14 +97,14 @@ func (l *loader) sortTable(ctx context.Context, sorted *sorter) error {
 	}
 	l.metrics.scanCount.WithLabelValues(l.table.name).Inc()
 	return l.runReader(ctx, func(reader *tableReader) error {
-		sink := &tableSink{sorter: sorted, name: l.table.name, hasLeafIndex: l.table.HasLeafIndex}
+		sink := &tableSink{Sorter: sorted, name: l.table.name, hasLeafIndex: l.table.HasLeafIndex}
 		return reader.readInChunks(ctx, sink, l.runHelper)
 	})
 }
 
-func emitRows(ctx context.Context, sorted *sorter, readRow storage.RowReader, patches *patchWriter) error {
+func emitRows(ctx context.Context, sorted *sorter.Sorter, readRow storage.RowReader, patches *patchWriter) error {
 	for {
-		key, value, err := sorted.popRow()
+		key, value, err := sorted.PopRow()
 		if err != nil {
 			return ignoreEOF(err)
 		}
@@ -121,14 +126,14 @@ func ignoreEOF(err error) error {
 }
 
 // emitDifferences merges the rows of sorted with those of the Store.
-func (l *loader) emitDifferences(ctx context.Context, sorted *sorter, patches *patchWriter) error {
-	key, value, sortErr := sorted.popRow()
+func (l *loader) emitDifferences(ctx context.Context, sorted *sorter.Sorter, patches *patchWriter) error {
+	key, value, sortErr := sorted.PopRow()
 	addedFields := tablestatus.Status{AddedFields: l.table.start.AddedFields}
 	// A nil end is above every key.
 	insertBefore := func(end []byte) (err error) {
 		for err == nil && sortErr == nil && (end == nil || bytes.Compare(key, end) < 0) {
 			err = patches.addRow(ctx, key, nil, value)
-			key, value, sortErr = sorted.popRow()
+			key, value, sortErr = sorted.PopRow()
 		}
 		return cmp.Or(err, ignoreEOF(sortErr))
 	}
@@ -139,7 +144,7 @@ func (l *loader) emitDifferences(ctx context.Context, sorted *sorter, patches *p
 		var expected []byte
 		if sortErr == nil && bytes.Equal(key, storedKey) {
 			expected = value
-			key, value, sortErr = sorted.popRow()
+			key, value, sortErr = sorted.PopRow()
 		}
 		actual, isFound := storedValue, true
 		if l.table.start.IsStaging && tablestatus.IsStaged(storedValue) {
@@ -181,7 +186,7 @@ func (l *loader) cleanUpRows(ctx context.Context) error {
 
 // tableSink adds the rows of one table, and their entries in the leaf index, to a sorter.
 type tableSink struct {
-	*sorter
+	*sorter.Sorter
 	name         string
 	hasLeafIndex bool
 	// indexesFailures adds the rows of failureKeyPrefix, which a patch would write by itself.
@@ -192,20 +197,20 @@ type tableSink struct {
 type rowVisitor func(leafOID uint32, key, value []byte) error
 
 // newVisitor returns a function for one goroutine, and the writer that must be flushed after its last call.
-func (s *tableSink) newVisitor() (rowVisitor, *runWriter) {
-	writer := s.newWriter()
+func (s *tableSink) newVisitor() (rowVisitor, *sorter.Writer) {
+	writer := s.NewWriter()
 	var leafKey []byte
 	return func(leafOID uint32, key, value []byte) (err error) {
 		if s.hasLeafIndex {
 			leafKey = appendLeafKey(leafKey[:0], s.name, leafOID, key)
-			err = writer.addRow(leafKey, []byte{})
+			err = writer.AddRow(leafKey, []byte{})
 		}
 		if s.indexesFailures && isRowFailure(value) {
-			err = cmp.Or(err, writer.addRow(formatPrivateKey(failureKeyPrefix, key), key))
+			err = cmp.Or(err, writer.AddRow(formatPrivateKey(failureKeyPrefix, key), key))
 		}
 		if err != nil || value == nil {
 			return err
 		}
-		return writer.addRow(key, value)
+		return writer.AddRow(key, value)
 	}, writer
 }

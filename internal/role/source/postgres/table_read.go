@@ -227,7 +227,7 @@ func (r *tableReader) readChunks(ctx context.Context, chunks <-chan catalog.Cond
 			err = r.readRows(ctx, chunk, visit)
 		}
 	}
-	return cmp.Or(err, writer.flushRows())
+	return cmp.Or(err, writer.FlushRows())
 }
 
 // readInChunks reads ranges of pages, on several connections. Outside a snapshot, a row can move between them only
