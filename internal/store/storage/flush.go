@@ -110,8 +110,8 @@ func (g *generation) flushMemtables(memtables ...*memtable) error {
 	}
 	writer := g.newTableWriter(g.directory)
 	err := writer.writeChange(&change.Change{Key: positionKey, Index: position})
-	for err == nil && changes.peekKey() != nil {
-		err = writer.writeChange(new(changes.popChange()))
+	if err == nil {
+		err = writeChunks(writer, changes, g.db.EstimateDiskUsage)
 	}
 	if err = errors.Join(err, writer.finishTable()); err == nil {
 		err = g.db.Ingest(context.Background(), writer.paths)
