@@ -42,14 +42,14 @@ type pendingWrite struct {
 
 // generation has the writes of one period, by a key's hash.
 type generation struct {
-	writes writeTable
+	writes writeTable[keyWrites]
 	// bulkTimes has only the time of the Go client's bulk transactions, which are most of the rows and never a stock client's.
-	bulkTimes map[uint64]clock.Time
+	bulkTimes writeTable[clock.Time]
 }
 
 // newGeneration has space for the keys of last.
 func newGeneration(last generation) generation {
-	return generation{newWriteTable(last.writes.keyCount), make(map[uint64]clock.Time, len(last.bulkTimes))}
+	return generation{newWriteTable[keyWrites](last.writes.keyCount), newWriteTable[clock.Time](last.bulkTimes.keyCount)}
 }
 
 // keyWrites has the sessions that have written a key, their caches, and the hashes of their values.
@@ -119,15 +119,27 @@ func (h *writeHistory) recordAttempt(started *attempt) {
 		switch {
 		case h.request.Decode(encodedRequest) != nil:
 		case started.getLane() == laneBulk && isFenced(encodedRequest):
-			h.rotateGenerations(started.arrivedAt)
-			for i := range h.request.Writes {
-				keyHash := h.hashKey(&h.request.Writes[i])
-				if writtenAt, isKnown := h.current.bulkTimes[keyHash]; !isKnown || writtenAt < started.arrivedAt {
-					h.current.bulkTimes[keyHash] = started.arrivedAt
-				}
-			}
+			h.recordBulkWrites(h.request.Writes, started.arrivedAt)
 		default:
 			h.recordWrites(h.request.Writes, started.Session, started.arrivedAt)
+		}
+	}
+}
+
+func (h *writeHistory) recordBulkWrites(writes []commit.Write, writtenAt clock.Time) {
+	h.rotateGenerations(writtenAt)
+	var keyHashes [maxPendingWriteCount]uint64
+	for group := range slices.Chunk(writes, len(keyHashes)) {
+		for i := range group {
+			keyHashes[i] = h.hashKey(&group[i])
+			h.current.bulkTimes.prefetchKey(keyHashes[i])
+		}
+		for _, keyHash := range keyHashes[:len(group)] {
+			if previousAt := h.current.bulkTimes.findWrites(keyHash); previousAt == nil {
+				h.current.bulkTimes.addKey(keyHash, writtenAt)
+			} else {
+				*previousAt = max(*previousAt, writtenAt)
+			}
 		}
 	}
 }
@@ -173,8 +185,8 @@ func (h *writeHistory) applyPendingWrites() {
 }
 
 func (g *generation) hasBulkWrite(keyHash uint64, since clock.Time) bool {
-	writtenAt, isKnown := g.bulkTimes[keyHash]
-	return isKnown && writtenAt >= since
+	writtenAt := g.bulkTimes.findWrites(keyHash)
+	return writtenAt != nil && *writtenAt >= since
 }
 
 // findChanges reports whether another session, and one of another cache, can have given a key of request another value from since on.

@@ -10,34 +10,34 @@ const minWriteSlotCount = 16
 
 // writeTable maps the hashes of keys, which are never zero, to their writes. Unlike a Go map, it lets its caller
 // overlap the cache misses of several keys (journal/mix-goodput.md). Its zero value is empty.
-type writeTable struct {
+type writeTable[V any] struct {
 	// slots use linear probing.
-	slots    []writeSlot
+	slots    []writeSlot[V]
 	keyCount int
 }
 
-type writeSlot struct {
+type writeSlot[V any] struct {
 	keyHash uint64
-	keyWrites
+	writes  V
 }
 
 // newWriteTable has space for keyCount keys and a sixth more.
-func newWriteTable(keyCount int) writeTable {
-	return writeTable{slots: make([]writeSlot, max(minWriteSlotCount, keyCount*14/9))}
+func newWriteTable[V any](keyCount int) writeTable[V] {
+	return writeTable[V]{slots: make([]writeSlot[V], max(minWriteSlotCount, keyCount*14/9))}
 }
 
-func (t *writeTable) computePosition(keyHash uint64) int {
+func (t *writeTable[V]) computePosition(keyHash uint64) int {
 	position, _ := bits.Mul64(keyHash, uint64(len(t.slots)))
 	return int(position)
 }
 
-func (t *writeTable) prefetchKey(keyHash uint64) {
+func (t *writeTable[V]) prefetchKey(keyHash uint64) {
 	position := t.computePosition(keyHash)
 	prefetch.LoadSlice(t.slots[position:min(position+2, len(t.slots))])
 }
 
 // findSlot returns the slot of keyHash, or else the empty one where it belongs. It requires slots.
-func (t *writeTable) findSlot(keyHash uint64) *writeSlot {
+func (t *writeTable[V]) findSlot(keyHash uint64) *writeSlot[V] {
 	for position := t.computePosition(keyHash); ; position++ {
 		if position == len(t.slots) {
 			position = 0
@@ -49,20 +49,20 @@ func (t *writeTable) findSlot(keyHash uint64) *writeSlot {
 }
 
 // findWrites returns nil for an unknown key.
-func (t *writeTable) findWrites(keyHash uint64) *keyWrites {
+func (t *writeTable[V]) findWrites(keyHash uint64) *V {
 	if t.keyCount > 0 {
 		if slot := t.findSlot(keyHash); slot.keyHash != 0 {
-			return &slot.keyWrites
+			return &slot.writes
 		}
 	}
 	return nil
 }
 
 // addKey requires an unknown key. Its result is valid until the next call.
-func (t *writeTable) addKey(keyHash uint64, writes keyWrites) *keyWrites {
+func (t *writeTable[V]) addKey(keyHash uint64, writes V) *V {
 	if t.keyCount++; 4*t.keyCount > 3*len(t.slots) {
 		previous := t.slots
-		t.slots = make([]writeSlot, max(minWriteSlotCount, 2*len(previous)))
+		t.slots = make([]writeSlot[V], max(minWriteSlotCount, 2*len(previous)))
 		for i := range previous {
 			if previous[i].keyHash != 0 {
 				*t.findSlot(previous[i].keyHash) = previous[i]
@@ -70,6 +70,6 @@ func (t *writeTable) addKey(keyHash uint64, writes keyWrites) *keyWrites {
 		}
 	}
 	slot := t.findSlot(keyHash)
-	*slot = writeSlot{keyHash, writes}
-	return &slot.keyWrites
+	*slot = writeSlot[V]{keyHash, writes}
+	return &slot.writes
 }

@@ -2,19 +2,17 @@ package sorter
 
 import (
 	"cmp"
-	"encoding/binary"
-	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/store/scratch"
 )
 
 const (
 	// rowOverheadBytes bounds the encoding of a row's lengths.
 	rowOverheadBytes = 16
-	// digitBytes of a key fit a rowRange.digit, beside their count.
-	digitBytes = 7
+	prefetchDistance = 8
 )
 
 // Writer adds rows to a Sorter from one goroutine. It sorts a full run in the background.
@@ -28,16 +26,10 @@ type Writer struct {
 // runBuffer holds the rows of one run.
 type runBuffer struct {
 	content []byte
-	rows    []rowRange
+	// rows have the offset of the encoded row as their Number.
+	rows []KeyRange
 	// err is that of writing its previous rows.
 	err error
-}
-
-// rowRange locates an encoded row, and its key, in runBuffer.content.
-type rowRange struct {
-	// digit is the part of the key by which the row is being sorted.
-	digit                        uint64
-	start, keyStart, keyEnd, end uint32
 }
 
 // NewWriter is safe for concurrent use.
@@ -52,9 +44,8 @@ func (w *Writer) AddRow(key, value []byte) error {
 	b := w.active
 	start := len(b.content)
 	b.content = codec.AppendBytes(memory.GrowByDoubling(b.content, len(key)+len(value)+rowOverheadBytes), key)
-	row := rowRange{start: uint32(start), keyStart: uint32(len(b.content) - len(key)), keyEnd: uint32(len(b.content))}
+	row := KeyRange{Number: uint32(start), Start: uint32(len(b.content) - len(key)), End: uint32(len(b.content))}
 	b.content = codec.AppendOptional(b.content, value)
-	row.end = uint32(len(b.content))
 	if b.rows = append(memory.GrowByDoubling(b.rows, 1), row); len(b.content) < w.sorter.runBytes {
 		return nil
 	}
@@ -81,33 +72,8 @@ func (w *Writer) FlushRows() error {
 	return cmp.Or(err, written.err)
 }
 
-// sortRows orders rows whose keys share their first depth bytes, and equal keys by the latest first. It reads each key
-// once for each digit, where a comparison of whole keys would take two cache misses.
-func (b *runBuffer) sortRows(rows []rowRange, depth uint32) {
-	for i := range rows {
-		var digit [digitBytes + 1]byte
-		suffix := b.content[rows[i].keyStart+depth : rows[i].keyEnd]
-		copy(digit[:], suffix)
-		digit[digitBytes] = byte(min(len(suffix), digitBytes+1))
-		rows[i].digit = binary.BigEndian.Uint64(digit[:])
-	}
-	slices.SortFunc(rows, func(a, b rowRange) int { return cmp.Compare(a.digit, b.digit) })
-	for len(rows) > 0 {
-		count := 1
-		for count < len(rows) && rows[count].digit == rows[0].digit {
-			count++
-		}
-		if count > 1 && byte(rows[0].digit) > digitBytes {
-			b.sortRows(rows[:count], depth+digitBytes)
-		} else if count > 1 {
-			slices.SortFunc(rows[:count], func(a, b rowRange) int { return cmp.Compare(b.start, a.start) })
-		}
-		rows = rows[count:]
-	}
-}
-
 func (s *Sorter) writeRun(b *runBuffer) (err error) {
-	b.sortRows(b.rows, 0)
+	b.rows = SortKeys(b.content, b.rows)
 	run := &sortedRun{}
 	if len(b.content) > runRecordBytes {
 		if run.file, err = scratch.CreateUnlinkedSpool(s.fileSystem, s.directory); err != nil {
@@ -119,7 +85,12 @@ func (s *Sorter) writeRun(b *runBuffer) (err error) {
 	s.mutex.Unlock()
 	var record []byte
 	for i, row := range b.rows {
-		record = append(record, b.content[row.start:row.end]...)
+		if ahead := i + prefetchDistance; ahead < len(b.rows) {
+			prefetch.LoadSlice(b.content[b.rows[ahead].Number : b.rows[ahead].End+1])
+		}
+		decoder := codec.NewDecoder(b.content[row.End:])
+		decoder.ReadOptional()
+		record = append(record, b.content[row.Number:len(b.content)-len(decoder.GetRemaining())]...)
 		if run.file != nil && (len(record) >= runRecordBytes || i == len(b.rows)-1) {
 			if err := run.file.AppendRecord(record); err != nil {
 				return err

@@ -58,7 +58,9 @@ func writeChunks(writer *tableWriter, changes *sortedChanges, estimateBytes func
 	return nil
 }
 
-func isChunkFull(length, byteCount int) bool { return length >= maxChunkLength || byteCount >= maxChunkBytes }
+func isChunkFull(length, byteCount int) bool {
+	return length >= maxChunkLength || byteCount >= maxChunkBytes
+}
 
 // popChunk requires a remaining change.
 func popChunk(chunk []change.Change, changes *sortedChanges) (_ []change.Change, byteCount int) {

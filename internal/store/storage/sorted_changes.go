@@ -2,13 +2,13 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"container/heap"
 	"runtime"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/store/sorter"
 )
 
 const (
@@ -27,8 +27,9 @@ type sortedChanges struct {
 	unsorted    []changeList
 	sortedCount int
 	runs        runHeap
-	// scratch is the memory in which each run is sorted.
-	scratch sortedRun
+	// Each run is sorted in scratchRows, whose numbers are those of the entries.
+	scratchKeys []byte
+	scratchRows []sorter.KeyRange
 }
 
 // sortedRun holds distinct keys in ascending order.
@@ -84,7 +85,7 @@ func (s *sortedChanges) sortNextRun() bool {
 	list := s.unsorted[0]
 	end := min(len(list.entries), s.sortedCount+maxRunLength)
 	s.collectRows(&list, s.sortedCount, end)
-	if len(s.scratch.rows) > 0 {
+	if len(s.scratchRows) > 0 {
 		heap.Push(&s.runs, s.buildRun(list))
 	}
 	s.sortedCount = end
@@ -100,41 +101,36 @@ func (s *sortedChanges) sortAllRuns() {
 	}
 }
 
-// collectRows fills scratch from list.entries[start:end]. It leaves out nearly all overwritten changes,
+// collectRows fills scratchRows from list.entries[start:end]. It leaves out nearly all overwritten changes,
 // so that the sort's time depends on the number of distinct keys.
 func (s *sortedChanges) collectRows(list *changeList, start, end int) {
-	run := &s.scratch
-	run.keys, run.rows = run.keys[:0], run.rows[:0]
+	keys, rows := s.scratchKeys[:0], s.scratchRows[:0]
 	for i := start; i < end; i++ {
 		next := list.getChange(uint32(i + 1))
 		if next.Index > s.index || !s.isSelected(next) {
-			run.appendRow(nil, 0)
+			rows = append(rows, sorter.KeyRange{})
 			continue
 		}
-		if previous := int(list.entries[i].previousNumber) - 1 - start; previous >= 0 && bytes.Equal(run.getKey(run.rows[previous]), next.Key) {
-			run.rows[previous].entryNumber = 0
+		previous := int(list.entries[i].previousNumber) - 1 - start
+		if previous >= 0 && bytes.Equal(keys[rows[previous].Start:rows[previous].End], next.Key) {
+			rows[previous].Number = 0
 		}
-		run.appendRow(next.Key, uint32(i+1))
+		keyStart := uint32(len(keys))
+		keys = append(keys, next.Key...)
+		rows = append(rows, sorter.KeyRange{Start: keyStart, End: uint32(len(keys)), Number: uint32(i + 1)})
 	}
-	run.rows = slices.DeleteFunc(run.rows, func(row runRow) bool { return row.entryNumber == 0 })
+	s.scratchKeys, s.scratchRows = keys, slices.DeleteFunc(rows, func(row sorter.KeyRange) bool { return row.Number == 0 })
 }
 
-// buildRun sorts scratch, and copies it so that the merge reads the keys in address order.
+// buildRun sorts scratchRows, and copies them so that the merge reads the keys in address order.
 func (s *sortedChanges) buildRun(list changeList) *sortedRun {
-	scratch, keyBytes := &s.scratch, 0
-	slices.SortFunc(scratch.rows, func(a, b runRow) int {
-		if order := bytes.Compare(scratch.getKey(a), scratch.getKey(b)); order != 0 {
-			return order
-		}
-		return cmp.Compare(b.entryNumber, a.entryNumber)
-	})
-	scratch.rows = slices.CompactFunc(scratch.rows, func(a, b runRow) bool { return bytes.Equal(scratch.getKey(a), scratch.getKey(b)) })
-	for _, row := range scratch.rows {
-		keyBytes += len(scratch.getKey(row))
+	rows, keyBytes := sorter.SortKeys(s.scratchKeys, s.scratchRows), 0
+	for _, row := range rows {
+		keyBytes += int(row.End - row.Start)
 	}
-	run := &sortedRun{list: list, rank: len(s.runs), keys: make([]byte, 0, keyBytes), rows: make([]runRow, 0, len(scratch.rows))}
-	for _, row := range scratch.rows {
-		run.appendRow(scratch.getKey(row), row.entryNumber)
+	run := &sortedRun{list: list, rank: len(s.runs), keys: make([]byte, 0, keyBytes), rows: make([]runRow, 0, len(rows))}
+	for _, row := range rows {
+		run.appendRow(s.scratchKeys[row.Start:row.End], row.Number)
 	}
 	return run
 }
