@@ -173,6 +173,19 @@ func TestImportDropsAndAddsNoRow(t *testing.T) {
 	require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, ""))
 }
 
+func TestImportKeepsTheLastRowOfEachKey(t *testing.T) {
+	t.Parallel()
+	c, _ := startDataCluster(t, 1, writeFile(t, dataConfig))
+	content, expected := []byte("key,value\n"), map[string]string{}
+	for i := range 50_000 {
+		key := fmt.Sprint("shelf:", i*7919%20_000)
+		content, expected[key] = fmt.Appendf(content, "%s,%d\n", key, i), fmt.Sprint(i)
+	}
+	commandLine := "import --format csv --rate 0 --checkpoint-dir " + t.TempDir() + " " + writeFile(t, string(content))
+	require.Contains(t, c.requireSuccess(commandLine), "imported 50000 rows")
+	require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, ""))
+}
+
 func TestResumedImportFencesLastTransactionOfKilledRun(t *testing.T) {
 	c, client := startDataCluster(t, 1, writeFile(t, dataConfig))
 	arguments, expected := writeShelves(t, 5000)

@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -127,4 +128,34 @@ func TestMarkerNeedsOnlyWriteAccessToItsTable(t *testing.T) {
 	}
 	_, err = session.Commit(t.Context(), freshpath.Set(marker.GetKey(), []byte("1")))
 	require.ErrorContains(t, err, "has no value")
+}
+
+func TestOverlappingChainsShowALoss(t *testing.T) {
+	t.Parallel()
+	c, client := startDataCluster(t, 1, writeFile(t, dataConfig))
+	session, markers, committedCount := client.NewSession(), bulk.NewMarkers("shelf"), 0
+	writer := bulk.NewWriter(t.Context(), session, bulk.Options{
+		Markers: markers, GetRequestID: func(bulk.Marker) []byte { return newRequestID() },
+		OnCommit: func(rowCount int) error {
+			committedCount += rowCount
+			return nil
+		},
+	})
+	defer writer.Stop()
+	rowCount := 0
+	for ; markers[1].Sequence == 0; rowCount++ {
+		require.NoError(t, writer.AddRow(t.Context(), fmt.Append(nil, "shelf:", rowCount), []byte("1")))
+	}
+	require.NoError(t, writer.Flush(t.Context()))
+	require.Equal(t, rowCount, committedCount)
+
+	// Only the second chain loses a transaction.
+	rollBackSource := c.copySource()
+	require.NoError(t, startChain(t, session, &markers[1], newRequestID)())
+	rollBackSource()
+	c.waitForCommit()
+	_, err := writer.JoinChains(t.Context())
+	require.ErrorIs(t, err, bulk.ErrChainBroken)
+	require.ErrorIs(t, bulk.DeleteMarkers(t.Context(), session, markers...), bulk.ErrChainBroken)
+	require.Len(t, c.exportRows(rowfile.FormatCSV, "--table shelf"), rowCount)
 }

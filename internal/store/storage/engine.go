@@ -65,6 +65,8 @@ func (s *Store) buildEngineOptions() *pebble.Options {
 	}
 	options.TargetFileSizes[0] = s.options.MemtableBytes / 8
 	options.Experimental.FileCacheShards = min(4, runtime.GOMAXPROCS(0))
+	// A table that only spans the range of a sorted feed must not keep that feed's tables in level 0.
+	options.Experimental.IngestSplit = func() bool { return true }
 	options.Levels[0].IndexBlockSize = indexBlockBytes
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
