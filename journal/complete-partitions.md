@@ -37,7 +37,9 @@ floor of each session that reads any absent key. Two cases can give false absenc
 
 A compaction moves the start of every absence to its newest dropped tombstone. A model-labelled test found that this
 refused snapshots across caches while one lagged. A pinned read now takes the absence back as far as the window shows no
-change of the key. A longer lag still refuses it, as it does for a key that has changed.
+change of the key. A longer lag still refused it, because a second round only asked the lagging cache to advance.
+The absence is now first asked for at the lagging index, and a history of the last 28,000 deletes by key hash covers what
+the window has discarded. That history alone changed nothing. Keeping tombstones longer would have cost the partitions' memory.
 
 ## The choice
 Reads for each byte, the first idea, is wrong under skew: most reads go to a few keys, which single entries serve as

@@ -24,3 +24,18 @@ A watermark now ends a stall only by as much as it is younger than the previous 
 When the whole source fails, its last changes can have reached only some nodes. Reads with those floors used to wait until the streams had spread them, and now
 have 450 ms. So a stream with an open demand searches after 230 ms without progress, and takes any higher position.
 A sole member that restarts is an outage, not an election: such a floor is refused until it is back.
+
+## A short stall is no partition
+The rule above refused every floor after 450 ms, also in a stall of 600 ms, which cd0fa5f had served.
+
+A hit behind the read must be answered within 500 ms, and replies keep their order, so the read must be answered by then too. In one execution the links are cut,
+and in the other they gain 600 ms of delay. The cache receives the same bytes in both for those 500 ms, and has no value at the floor. So it must refuse in both.
+That holds only if something waits behind the read, which the front end knows. It now passes that fact on, and any other read waits until its deadline.
+
+| option | result |
+| --- | --- |
+| A flag that is set when the read starts | Rejected by reasoning: a command that follows 5 ms later would wait 2 s. |
+| Look for a later command in each review | Rejected by reasoning: up to 25 ms, against a target of 10 ms. |
+| **A channel that the next command closes** | The hit waits no longer than before. A forwarded read is first sent as blocking, and after a refusal again as not blocking, until that channel closes. |
+
+The cost is that a lone read is refused after up to 2 s, instead of at once, during the first 2 s of a partition. HTTP notices only a request that has arrived with the read.

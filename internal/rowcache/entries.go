@@ -67,7 +67,8 @@ func (d *Dataset) FindVersion(hash uint64, key []byte, index freshness.CommitInd
 // the deletes of others, so that can be valid from earlier than its entry says.
 func (d *Dataset) wasAbsent(hash uint64, key []byte, index freshness.CommitIndex) bool {
 	w, rows := &d.window, d.findRows(key)
-	if rows == nil || index < max(w.from, w.minKnownIndex) || index > w.through {
+	if rows == nil || index < w.minKnownIndex || index > w.through ||
+		index < w.from && w.deletes.mayHaveDeleteAfter(hash, index) {
 		return false
 	}
 	var current entrytable.Entry
@@ -77,4 +78,12 @@ func (d *Dataset) wasAbsent(hash uint64, key []byte, index freshness.CommitIndex
 		isAbsent = later.replaced.index != 0 && !later.replaced.isFound
 	}
 	return isAbsent
+}
+
+// IsAbsentSince reports whether key was absent at every index from index through the position.
+func (d *Dataset) IsAbsentSince(hash uint64, key []byte, index freshness.CommitIndex) bool {
+	for range d.window.iterateChanges(hash, key, index) {
+		return false
+	}
+	return d.wasAbsent(hash, key, index)
 }

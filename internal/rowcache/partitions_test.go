@@ -308,7 +308,26 @@ func TestAbsenceIsKnownBeforeTheDeletesOfOtherKeys(t *testing.T) {
 	require.True(t, isKnownAbsent(2))
 	applyChanges(t, d, change.Batch(nil).AppendSet(4, key, []byte("1")))
 	require.True(t, isKnownAbsent(2))
+	require.False(t, d.IsAbsentSince(entrytable.ComputeHash(key), key, 2))
 	require.False(t, isKnownAbsent(4))
 	d.TrimWindow(4)
 	require.False(t, isKnownAbsent(2), "the window no longer reaches that index")
+
+	applyChanges(t, d, change.Batch(nil).AppendDelete(5, key))
+	applyChanges(t, d, change.Batch(nil).AppendDelete(6, []byte(testPartition.Prefix+":other")))
+	d.TrimWindow(6)
+	require.False(t, isKnownAbsent(4))
+	require.True(t, isKnownAbsent(5), "the key has had no delete since")
+	require.True(t, d.IsAbsentSince(entrytable.ComputeHash(key), key, 5))
+}
+
+func TestDeleteHistoryNeverHidesDelete(t *testing.T) {
+	var history deleteHistory
+	for last := uint64(1); last <= 4*maxRecentDeleteCount; last++ {
+		history.addDelete(last, freshness.CommitIndex(last))
+		earlier := 1 + rand.Uint64N(last)
+		require.True(t, history.mayHaveDeleteAfter(earlier, freshness.CommitIndex(earlier-1)))
+		require.False(t, history.mayHaveDeleteAfter(0, freshness.CommitIndex(last-min(last, maxRecentDeleteCount))))
+	}
+	require.LessOrEqual(t, len(history.recent)+len(history.earlier), 2*maxRecentDeleteCount)
 }

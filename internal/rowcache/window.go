@@ -37,6 +37,8 @@ type window struct {
 	byteCount int
 	// The changes below compactedEnd have been through compactOldest, and take compactedBytes.
 	compactedEnd, compactedBytes int
+	// deletes reaches back further than from.
+	deletes deleteHistory
 }
 
 // chunkPool holds chunks whose changes have all been discarded.
@@ -76,7 +78,10 @@ func (c *windowChange) countBytes() int {
 }
 
 func newWindow(position freshness.CommitIndex) window {
-	return window{from: position, through: position, buckets: make([]changeLink, minBucketCount)}
+	return window{
+		from: position, through: position, buckets: make([]changeLink, minBucketCount),
+		deletes: deleteHistory{from: position},
+	}
 }
 
 func (w *window) getChange(number int) *windowChange {
@@ -101,6 +106,9 @@ func (w *window) addChange(next *windowChange) {
 	}
 	*w.getChange(w.end) = *next
 	w.linkChange(w.end)
+	if !next.isFound {
+		w.deletes.addDelete(next.hash, next.index)
+	}
 	if w.end, w.byteCount = w.end+1, w.byteCount+next.countBytes(); w.end-w.first > maxChainLength*len(w.buckets) {
 		w.resizeBuckets(maxChainLength * len(w.buckets))
 	}

@@ -43,6 +43,7 @@ type hedger struct {
 	replyCount, retryCount, hedgeCount int
 	// isRefused says that a reply has forbidden further attempts, and isShed that they may go only to spare capacity.
 	isRefused, isShed, isAnswered bool
+	hasRedialed                   bool
 	// failure is the cause to give for items that no peer has answered or refused.
 	failure error
 }
@@ -111,7 +112,7 @@ func (h *hedger) advance(ctx context.Context) (isEnded bool) {
 		return false
 	}
 	if !slices.ContainsFunc(h.attempts, func(a attempt) bool { return a.mayReply() || a.isOpen && h.replyCount == 0 }) {
-		return true
+		return !h.retryAfterRedial(ctx, min(redialDelay, h.timeout-elapsed))
 	}
 	var next outcome
 	select {
@@ -126,6 +127,24 @@ func (h *hedger) advance(ctx context.Context) (isEnded bool) {
 		return false
 	}
 	return h.recordOutcome(&next)
+}
+
+// retryAfterRedial reports whether it has started an attempt at a local peer that has returned since its last dial. A
+// client does not, because thousands of them would multiply their dials in an outage.
+func (h *hedger) retryAfterRedial(ctx context.Context, timeout time.Duration) bool {
+	if h.hasRedialed || h.replyCount > 0 || h.options.RequiresFresh || !errors.Is(h.failure, wire.ErrNotSent) {
+		return false
+	}
+	h.hasRedialed = true
+	dialCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, peer := range h.options.Peers[:len(h.options.Peers)-h.options.RemotePeerCount] {
+		if peer.waitForRedial(dialCtx, h.startedAt) {
+			h.startAttempt(ctx, peer, false)
+			return true
+		}
+	}
+	return false
 }
 
 func (h *hedger) recordTimeout(elapsed time.Duration) {

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	redialDelay = 100 * time.Millisecond
+	// A failed dial is repeated after redialDelay, or after minRedialDelay if a read waits for that.
+	redialDelay, minRedialDelay = 100 * time.Millisecond, 5 * time.Millisecond
 	// pingTimeout ends a silent connection, whose retransmission timer may have backed off for minutes.
 	pingTimeout = 3 * time.Second
 	// A node is silent once it has sent nothing after a ping for minSilence, plus its expected latency, and has
@@ -47,6 +48,7 @@ type Peer struct {
 	isRunning, isInUse             atomic.Bool
 	isEjected, isEjectedRepeatedly atomic.Bool
 	ejections, overdueSignals      chan struct{}
+	redialRequests                 chan struct{}
 	// isCatchingUp says that the node is ejected only because it was silent.
 	isCatchingUp atomic.Bool
 	ranking
@@ -66,10 +68,15 @@ type link struct {
 	caller   *wire.Caller
 	err      error
 	isSilent bool
+	// rejectedAt is the start of a dial that has failed within redialDelay, as one to a closed port does.
+	rejectedAt time.Time
 }
 
 func newPeer(pool *Pool, address string) *Peer {
-	return &Peer{Address: address, pool: pool, link: watch.NewValue(link{}), ejections: make(chan struct{}, 1), overdueSignals: make(chan struct{}, 1)}
+	return &Peer{
+		Address: address, pool: pool, link: watch.NewValue(link{}), ejections: make(chan struct{}, 1),
+		overdueSignals: make(chan struct{}, 1), redialRequests: make(chan struct{}, 1),
+	}
 }
 
 // IsEjected reports whether the node is silent, or has recently lost reads to other nodes.
@@ -148,6 +155,23 @@ func (p *Peer) GetCaller(ctx context.Context) (*wire.Caller, error) {
 	}
 }
 
+// waitForRedial reports whether the node is connected. If it has rejected only dials from before startedAt, it may have
+// started since, so that takes the result of another one.
+func (p *Peer) waitForRedial(ctx context.Context, startedAt time.Time) bool {
+	for {
+		current, changed := p.link.Watch()
+		if current.rejectedAt.IsZero() || !current.rejectedAt.Before(startedAt) {
+			return current.caller != nil && !current.isSilent
+		}
+		watch.SendSignal(p.redialRequests)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
 // Call sends one request and waits for its reply.
 func (p *Peer) Call(ctx context.Context, method wire.Kind, encode wire.Encoder) ([]byte, error) {
 	caller, err := p.GetCaller(ctx)
@@ -172,8 +196,17 @@ func (p *Peer) maintainConnection() {
 			// The connection may have been half-open since a reboot of the node's host.
 			p.link.Store(link{isSilent: true})
 		} else {
-			p.link.Store(link{err: err, isSilent: true})
-			if !watch.Sleep(ctx, redialDelay) {
+			failed := link{err: err, isSilent: true}
+			if time.Since(dialedAt) < redialDelay {
+				failed.rejectedAt = dialedAt
+			}
+			if p.link.Store(failed); !watch.Sleep(ctx, minRedialDelay) {
+				return
+			}
+			select {
+			case <-p.redialRequests:
+			case <-time.After(redialDelay - minRedialDelay):
+			case <-ctx.Done():
 				return
 			}
 		}

@@ -106,6 +106,24 @@ func TestReadHedgesEjectsAndReadmitsSlowPeer(t *testing.T) {
 	})
 }
 
+func TestReadRedialsNodeThatHasReturned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		first.stop()
+		for downtime := range 10 {
+			second.stop()
+			time.Sleep(time.Duration(200+13*downtime) * time.Millisecond)
+			answer, latency := readKey(0)
+			require.Equal(t, lookup.StateRefused, answer.State)
+			require.LessOrEqual(t, latency, hedgeDelay)
+			second.stop = testenv.Serve(t, second.env)
+			time.Sleep(time.Microsecond)
+			answer, _ = readKey(0)
+			require.Equal(t, "second", string(answer.Value), answer.Reason)
+		}
+	})
+}
+
 func TestReadNeverAcceptsAnswerBelowFloor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, second, readKey := startNodes(t)

@@ -121,6 +121,7 @@ func (a *api) answerKeys(c *connection, read *service.Read) clock.Time {
 		return read.StartedAt
 	}
 	c.flushOutput()
+	read.Batch.BlocksReplies = c.reader.Buffered() > 0
 	return a.service.CompleteRead(c.ctx, read)
 }
 

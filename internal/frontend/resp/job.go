@@ -81,6 +81,8 @@ type job struct {
 	// The other fields are set only for a job in the queue.
 	deadline   time.Time
 	keyStorage []byte
+	// nextRequest is Batch.NextRequest. The queue closes it when another job follows.
+	nextRequest chan struct{}
 	// isReading says that Batch belongs to the goroutine that runs ReadPending.
 	isReading                          atomic.Bool
 	queuedBytes, writeCost, valueBytes int
@@ -123,7 +125,7 @@ func (j *job) release() {
 	}
 	clear(j.writes)
 	j.commands, j.literals, j.writes = j.commands[:0], j.literals[:0], j.writes[:0]
-	j.keyStorage, j.discardedCount, j.wasDeferred = j.keyStorage[:0], 0, false
+	j.keyStorage, j.discardedCount, j.wasDeferred, j.nextRequest = j.keyStorage[:0], 0, false, nil
 	j.encodedCount, j.shedKeyCount, j.valueBytes, j.sizeCheck.isValid, j.isTransaction = 0, 0, 0, false, false
 	jobPool.Put(j)
 }

@@ -102,6 +102,10 @@ func (c *connection) enqueueJob(j *job, isComplete bool) {
 	j.deadline = time.Now().Add(service.RequestTimeout)
 	j.retainKeys()
 	j.measureSize()
+	if j.Batch.BlocksReplies = len(j.commands)-j.encodedCount > 1 && !j.isTransaction; !j.Batch.BlocksReplies {
+		j.nextRequest = make(chan struct{})
+		j.Batch.NextRequest = j.nextRequest
+	}
 	c.hazards.recordJob(j)
 	if isComplete {
 		q.accountValues(j)
@@ -135,6 +139,9 @@ func (c *connection) appendJob(j *job) (isFirst bool) {
 	if isFirst = !q.isDraining.Swap(true); isFirst {
 		q.floors = append(q.floors[:0], c.writer.floors...)
 		q.encodedSequence = j.firstSequence + uint64(j.encodedCount)
+	}
+	if last := len(q.jobs) - 1; last >= 0 && q.jobs[last].nextRequest != nil {
+		close(q.jobs[last].nextRequest)
 	}
 	q.jobs = append(q.jobs, j)
 	q.byteCount += j.queuedBytes

@@ -63,7 +63,7 @@ type repeatedGroup struct {
 func (p *Repeat) Begin(read *Read) {
 	p.Batch.Reset()
 	p.Batch.RequestHeader, p.Batch.Arena.Memory.Budget = read.Batch.RequestHeader, read.Batch.Arena.Memory.Budget
-	p.itemIndexes, p.groups = p.itemIndexes[:0], p.groups[:0]
+	p.Batch.NextRequest, p.itemIndexes, p.groups = read.Batch.NextRequest, p.itemIndexes[:0], p.groups[:0]
 }
 
 // AddRequest adds each item of read, from start up to end, that shares its as-of with one for which needsRepeat

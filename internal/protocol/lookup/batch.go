@@ -77,6 +77,8 @@ type Batch struct {
 	WriteFloors []WriteFloor
 	// HasWaitedForFloor is set by the Reader, for the ResponseHeader.
 	HasWaitedForFloor bool
+	// NextRequest, unless it is nil, is closed when BlocksReplies begins to hold.
+	NextRequest <-chan struct{}
 	// ArrivedAt is the kernel's timestamp, in Unix nanoseconds, of the last input of the requests, or zero.
 	ArrivedAt int64
 	Arena     Arena
@@ -89,8 +91,18 @@ func (b *Batch) Reset() {
 		clear(b.Items)
 	}
 	b.Arena.Reset()
-	b.RequestHeader, b.HasWaitedForFloor, b.ArrivedAt = RequestHeader{}, false, 0
+	b.RequestHeader, b.HasWaitedForFloor, b.ArrivedAt, b.NextRequest = RequestHeader{}, false, 0, nil
 	b.Items, b.RequestEnds, b.WriteFloors = b.Items[:0], b.RequestEnds[:0], b.WriteFloors[:0]
+}
+
+// IsBlocking reports whether BlocksReplies is set or NextRequest is closed.
+func (b *Batch) IsBlocking() bool {
+	select {
+	case <-b.NextRequest:
+		return true
+	default:
+		return b.BlocksReplies
+	}
 }
 
 // AddKey adds a pending item that aliases key.

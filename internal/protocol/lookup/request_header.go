@@ -21,6 +21,9 @@ type RequestHeader struct {
 	IsForwarded bool
 	// IsDelegated says that a cache whose stream lags sent the batch, so it must not be delegated again.
 	IsDelegated bool
+	// BlocksReplies says that later replies of the client's connection wait for this one. The read then does not wait
+	// for a stream that may be cut off.
+	BlocksReplies bool
 	// Definition, in a read from a view builder, is the fingerprint that the keys' view must have there.
 	Definition string
 	// Lineage, in a fill, is the freshness.Lineage.EncodeRange of the cache's window.
@@ -66,6 +69,7 @@ const (
 	tagInputsOf
 	tagConfigVersion
 	tagCredentialsVersion
+	tagBlocksReplies
 )
 
 func selectFlag(isSet bool, flag uint8) uint8 {
@@ -87,6 +91,7 @@ func (h *RequestHeader) appendHeader(buffer []byte, keyCount int) []byte {
 	buffer = codec.AppendBytesField(buffer, tagInputsOf, h.InputsOf)
 	buffer = codec.AppendUintField(buffer, tagConfigVersion, h.Settings.Config)
 	buffer = codec.AppendUintField(buffer, tagCredentialsVersion, h.Settings.Credentials)
+	buffer = codec.AppendBoolField(buffer, tagBlocksReplies, h.BlocksReplies)
 	return codec.AppendUint(codec.EndFields(buffer), keyCount)
 }
 
@@ -101,7 +106,7 @@ func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount i
 	header.IsSharedFill, header.IsDelegated = flags&flagSharedFill != 0, flags&flagDelegated != 0
 	if fields := decoder.ReadFields(); fields != nil {
 		header.Definition, header.Lineage = fields.GetString(tagDefinition), fields.GetString(tagLineage)
-		header.InputsOf = fields.GetString(tagInputsOf)
+		header.InputsOf, header.BlocksReplies = fields.GetString(tagInputsOf), fields.GetBool(tagBlocksReplies)
 		header.Settings.Config = fields.GetUint(tagConfigVersion)
 		header.Settings.Credentials = fields.GetUint(tagCredentialsVersion)
 	}

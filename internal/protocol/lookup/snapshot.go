@@ -158,6 +158,7 @@ func CompleteSnapshots(batch *Batch, nodeClock clock.Clock, read func(pinned *Ba
 	if AlignSnapshots(batch.Items) {
 		return 0
 	}
+	extendAbsences(batch, read)
 	for hasAdvanced := true; hasAdvanced && roundCount < maxSnapshotRounds; roundCount++ {
 		pinned, itemIndexes := buildPinnedBatch(batch, nodeClock.Now())
 		if len(itemIndexes) == 0 {
@@ -187,6 +188,39 @@ func CompleteSnapshots(batch *Batch, nodeClock clock.Clock, read func(pinned *Ba
 		}
 	})
 	return roundCount
+}
+
+// extendAbsences asks whether the absences that begin after the end of their group's other keys began earlier. An
+// upstream dates them by the deletes of other keys, and the cache of those other keys may lag.
+func extendAbsences(batch *Batch, read func(pinned *Batch)) {
+	pinned := &Batch{RequestHeader: batch.RequestHeader}
+	pinned.IsPinned = true
+	var absences []*Item
+	visitIntersections(batch.Items, func(common Intersection) {
+		isLate := func(item Item) bool {
+			return item.isAnsweredIn(common.group) && max(item.ValidFrom, item.Floor) > common.Through
+		}
+		isFixed := func(item Item) bool { return isLate(item) && (item.Found || item.Floor > common.Through) }
+		if slices.ContainsFunc(batch.Items, isFixed) {
+			return
+		}
+		for i := range batch.Items {
+			if item := &batch.Items[i]; isLate(*item) {
+				pinned.AddRepeatedKey(item, common.Through)
+				absences = append(absences, item)
+			}
+		}
+	})
+	if len(absences) == 0 {
+		return
+	}
+	read(pinned)
+	for i, item := range absences {
+		answer := &pinned.Items[i].Answer
+		if answer.State == StateAnswered && !answer.Found && answer.ValidThrough >= item.ValidFrom {
+			item.ValidFrom = min(item.ValidFrom, answer.ValidFrom)
+		}
+	}
 }
 
 // buildPinnedBatch returns the keys that must be read again before their group has one as-of with the best label.

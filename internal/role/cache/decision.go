@@ -33,6 +33,8 @@ type readConditions struct {
 	lacksToken  bool
 	// isDelegated says that the read has come from a peer, or has been offered to one.
 	isDelegated bool
+	// blocksReplies is lookup.Batch.IsBlocking.
+	blocksReplies bool
 
 	// isStreamUsable says that its age allows a fresh or a degraded answer.
 	isStreamUsable bool
@@ -40,7 +42,8 @@ type readConditions struct {
 	isStreamCurrent bool
 	// isStreamWithinBudgets says that it is fresh for every path, as it is during a change of leader.
 	isStreamWithinBudgets bool
-	// isCutOff says that it has stalled and no quorum of the source is reachable, so its position will not advance.
+	// isCutOff says that it has stalled and no quorum of the source is reachable, and that the read must not
+	// wait for it.
 	isCutOff bool
 	// awaitsTightPace says that it is too old only because its watermarks had the pace of looser budgets.
 	awaitsTightPace bool

@@ -8,6 +8,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
@@ -25,6 +26,21 @@ const reasonCutOff = "the stream has stalled, and no quorum of the source is rea
 // isCutOff tells a partition or an outage from an election, which a read above the stream's position waits for.
 func (d *dataset) isCutOff(now clock.Time) bool {
 	return d.follower.Load().MeasureStall(now) >= cutOffDelay && d.cache.source.LacksQuorum()
+}
+
+// awaitsCutOffStream reports whether a read still waits although isCutOff. A delay looks the same until its end, so
+// only the replies behind the read, or a stall that has outlasted a whole read, are a reason to refuse it early.
+func (d *dataset) awaitsCutOffStream(blocksReplies bool, now clock.Time) bool {
+	return !blocksReplies && d.follower.Load().MeasureStall(now) < lookup.MaxDuration
+}
+
+// reviewCutOffReads follows the arrival of a request behind a pending read.
+func (l *layout) reviewCutOffReads() {
+	for _, d := range l.datasets {
+		if d.isCutOff(d.cache.env.Clock.Now()) {
+			d.advanceWaitingReads(freshness.MaxCommitIndex)
+		}
+	}
 }
 
 // probeIfStalled must be called every reviewInterval while a read waits for a position.

@@ -82,11 +82,40 @@ func TestUnreachableFloorWaitsOnlyAtOnset(t *testing.T) {
 			c.source.isCutOff.Store(true)
 			time.Sleep(tickInterval)
 			floor := c.model.commitWrite("order:b", "1")
-			first, second := c.readKey(0, key, floor), c.readKey(0, key, floor)
+			first, second := c.readInPipeline(key, floor, 0), c.readInPipeline(key, floor, 0)
 			require.Equal(t, lookup.CodeFloorNotReached, first.Code, first.Reason)
 			require.Less(t, first.latency, 500*time.Millisecond)
 			require.Equal(t, lookup.CodeFloorNotReached, second.Code, second.Reason)
 			require.Zero(t, second.latency)
+			third := c.readInPipeline(key, floor, 3*time.Millisecond)
+			require.Equal(t, lookup.CodeFloorNotReached, third.Code, third.Reason)
+			require.LessOrEqual(t, third.latency, 3*time.Millisecond)
+
+			time.Sleep(lookup.MaxDuration)
+			require.Zero(t, c.readKey(0, key, floor).latency)
+		})
+	}
+}
+
+// readInPipeline has the next request arrive after delay.
+func (c *testCluster) readInPipeline(key string, floor freshness.CommitIndex, delay time.Duration) outcome {
+	nextRequest := make(chan struct{})
+	batch := &lookup.Batch{NextRequest: nextRequest}
+	batch.BlocksReplies = delay == 0
+	batch.AddKey([]byte(key), floor)
+	time.AfterFunc(delay, func() { close(nextRequest) })
+	return c.readBatch(0, batch)[0]
+}
+
+func TestFloorOutlastsShortStallUnlessItBlocksReplies(t *testing.T) {
+	for _, key := range []string{"order:a", "stock:a", "card:a", "copy:a"} {
+		runWithCluster(t, "", 1, func(_ *testing.T, c *testCluster) {
+			c.requireFresh(0, key, 0)
+			c.model.setDown(true)
+			c.source.isCutOff.Store(true)
+			time.Sleep(tickInterval)
+			time.AfterFunc(600*time.Millisecond, func() { c.model.setDown(false) })
+			c.requireFresh(0, key, c.model.commitWrite("order:b", "1"))
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -99,11 +100,12 @@ func (p *pendingRead) forwardGroup(route *cacheRoute, items []*lookup.Item, batc
 	for _, item := range items {
 		batch.AddRepeatedKey(item, item.Floor)
 	}
-	// After a refusal, a second cache of the group is worth asking. Another region takes the excess of an overload.
-	p.cache.pool.Read(p.cache.ctx, batch, listItemIndexes(batch), &routing.ReadOptions{
-		Peers: route.peers, RemotePeerCount: len(route.peers) - route.groupPeerCount,
-		HedgeDelay: forwardHedgeDelay, Timeout: batch.Timeout, MaxReplies: min(max(route.groupPeerCount, 1), 2),
-	})
+	// The owner does not see a later request arrive.
+	batch.BlocksReplies = batch.BlocksReplies || p.batch.NextRequest != nil
+	p.cache.pool.Read(p.cache.ctx, batch, listItemIndexes(batch), route.buildOptions(forwardHedgeDelay, batch.Timeout))
+	if batch.BlocksReplies && !p.batch.IsBlocking() && slices.ContainsFunc(batch.Items, lacksFloor) {
+		p.forwardUntilBlocking(route, batch)
+	}
 	reserveReply(batch)
 	var table *tableRoute
 	for i, item := range items {
@@ -117,6 +119,42 @@ func (p *pendingRead) forwardGroup(route *cacheRoute, items []*lookup.Item, batc
 		p.countRefusal(item, lookup.CodeUnavailable, lookup.CodeDeadlineExceeded)
 	}
 	p.finishPart()
+}
+
+// buildOptions asks a second cache of the group after a refusal. Another region takes the excess of an overload.
+func (r *cacheRoute) buildOptions(hedgeDelay, timeout time.Duration) *routing.ReadOptions {
+	return &routing.ReadOptions{
+		Peers: r.peers, RemotePeerCount: len(r.peers) - r.groupPeerCount,
+		HedgeDelay: hedgeDelay, Timeout: timeout, MaxReplies: min(max(r.groupPeerCount, 1), 2),
+	}
+}
+
+func lacksFloor(item lookup.Item) bool { return item.Code == lookup.CodeFloorNotReached }
+
+// forwardUntilBlocking lets the owner wait for its stream until a later request arrives. The outcomes of refused are
+// replaced only if the owner then decides on every key.
+func (p *pendingRead) forwardUntilBlocking(route *cacheRoute, refused *lookup.Batch) {
+	batch := &lookup.Batch{RequestHeader: refused.RequestHeader}
+	batch.BlocksReplies, batch.Timeout = false, p.computeTimeout()
+	for i := range refused.Items {
+		batch.AddRepeatedKey(&refused.Items[i], refused.Items[i].Floor)
+	}
+	ctx, cancel := context.WithCancel(p.cache.ctx)
+	defer cancel()
+	go func(nextRequest <-chan struct{}) {
+		select {
+		case <-nextRequest:
+			cancel()
+		case <-ctx.Done():
+		}
+	}(p.batch.NextRequest)
+	p.cache.pool.Read(ctx, batch, listItemIndexes(batch), route.buildOptions(batch.Timeout, batch.Timeout))
+	for i := range batch.Items {
+		if item := &batch.Items[i]; item.State != lookup.StateAnswered && !holdsOnEveryCache(&item.Answer) {
+			return
+		}
+	}
+	refused.Items = batch.Items
 }
 
 // reserveReply charges the values of another cache's reply. They share its memory, so they are refused together.

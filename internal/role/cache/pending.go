@@ -52,10 +52,15 @@ func (c *Cache) ReadPending(ctx context.Context, batch *lookup.Batch) {
 }
 
 func (c *Cache) waitForRead(current *layout, batch *lookup.Batch, startedAt, deadline clock.Time) {
-	done := make(chan struct{})
+	done, nextRequest := make(chan struct{}), batch.NextRequest
 	c.startRead(current, batch, startedAt, deadline, nil, func() { close(done) })
 	current.sendFills()
-	<-done
+	select {
+	case <-done:
+	case <-nextRequest:
+		current.reviewCutOffReads()
+		<-done
+	}
 }
 
 // StartRead implements lookup.AsyncReader.
@@ -192,6 +197,7 @@ func (p *pendingRead) countRefusal(item *lookup.Item, codes ...lookup.Code) {
 
 // readNested reads batch from this cache, within the remaining time.
 func (p *pendingRead) readNested(batch *lookup.Batch) {
+	batch.BlocksReplies, batch.NextRequest = p.batch.BlocksReplies, p.batch.NextRequest
 	p.cache.waitForRead(p.layout, batch, p.cache.env.Clock.Now(), p.deadline)
 	p.inheritFloorWait(batch)
 }

@@ -29,6 +29,7 @@ func (s *tableState) planAction(current *layout, observed readConditions, cause 
 	if observed.isCutOff = observed.isAhead && s.route.dataset.isCutOff(s.now); observed.isCutOff && s.route.dataset.view == nil {
 		observed.mayEscalate, cause.reason = false, reasonCutOff
 	}
+	observed.isCutOff = observed.isCutOff && !s.route.dataset.awaitsCutOffStream(observed.blocksReplies, s.now)
 	if s.route.dataset.view != nil && observed.mayEscalate {
 		// Computing a row from its inputs costs the source nothing, so a builder gets only minFloorWait.
 		observed.isStreamCurrent = false

@@ -71,7 +71,7 @@ func (r *rowComputation) clearRows() {
 // reset starts a batch of inputs for rows of batch.
 func (r *rowComputation) reset(view *config.View, batch *lookup.Batch) {
 	r.clearRows()
-	r.inputs.RequestHeader = batch.RequestHeader
+	r.inputs.RequestHeader, r.inputs.NextRequest = batch.RequestHeader, batch.NextRequest
 	// An input without a hash tag can be on another shard than its row.
 	r.inputs.Scope, r.inputs.InputsOf, r.inputs.IsForwarded = lookup.ScopeBatch, view.Name, false
 }

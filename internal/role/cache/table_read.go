@@ -140,7 +140,7 @@ func (t *tableRead) observeKeys() readConditions {
 	observed.isComplete = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment)
 	observed.isAhead = !isAnswered && t.requiredIndex > d.rows.GetPosition()
 	observed.mayEscalate = !t.hasEscalated && t.mayEscalate(isAnswered && common.Moment != freshness.UnknownMoment)
-	observed.isDelegated = t.hasDelegated || p.batch.IsDelegated
+	observed.isDelegated, observed.blocksReplies = t.hasDelegated || p.batch.IsDelegated, p.batch.IsBlocking()
 	observed.hasWaited, observed.isFarAhead = t.now.Sub(p.startedAt) >= minFloorWait, t.progress.IsFarBehind(t.requiredIndex)
 	switch {
 	case t.now >= p.deadline:
@@ -210,7 +210,9 @@ func (t *tableRead) rewindAnswers() {
 	for i := range versions {
 		if item := t.tasks[i].item; versions[i].ValidFrom != 0 {
 			t.answerItem(item, &versions[i], item.Floor)
-			item.ValidThrough = min(item.ValidThrough, item.Floor)
+			if !t.route.dataset.rows.IsAbsentSince(t.tasks[i].hash, item.Key, item.Floor) {
+				item.ValidThrough = min(item.ValidThrough, item.Floor)
+			}
 		}
 	}
 }
