@@ -113,6 +113,8 @@ func (fs guardedFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.Fi
 	file, err := fs.FS.Open(name, options...)
 	if err == nil && slices.Contains(options, vfs.SequentialReadsOption) {
 		file = &sequentialFile{File: file}
+	} else if err == nil && slices.Contains(options, vfs.RandomReadsOption) {
+		file = newRandomFile(file)
 	}
 	return file, err
 }
