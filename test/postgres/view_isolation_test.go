@@ -234,7 +234,8 @@ func (r *isolationRun) runBesideViewReads(name string, run func()) {
 }
 
 func (r *isolationRun) exceedMemoryLimit() {
-	const outputRowBytes = 2000
+	// A view needs more than maxFreeBytes to move to disk.
+	const outputRowBytes, maxFreeBytes = 2000, 8 << 20
 	builder := r.cluster.GetManifest().SelectNodes("view", "")[0]
 	sumMetric := func(name string) int {
 		sums, err := workload.ScrapeMetrics(r.t.Context(), http.DefaultClient, builder.HTTPAddress, name)
@@ -243,7 +244,8 @@ func (r *isolationRun) exceedMemoryLimit() {
 	}
 	applyConfig(r.t, r.executable, r.cluster, r.formatConfig("padded: {tables: [padded], budget: 5s, policy: refuse}", fmt.Sprintf(
 		`padded: {from: "price:{<store>}:<sku>", key: "padded:<sku>:{<store>}", select: '"%s"'}`+"\nbuilder: {max_memory: %dB}",
-		strings.Repeat("x", outputRowBytes), sumMetric("freshpath_view_memory_bytes")+r.priceCount*outputRowBytes/8)))
+		strings.Repeat("x", outputRowBytes),
+		sumMetric("freshpath_view_memory_bytes")+min(r.priceCount*outputRowBytes/8, maxFreeBytes))))
 	poller.WaitUntil(r.t, "one view was stopped", func() bool { return sumMetric("freshpath_view_out_of_memory") == 1 })
 	poller.WaitUntil(r.t, "the refusal named its cause", func() bool {
 		_, err := r.client.NewSession().Get(r.t.Context(), "padded:changed0:{feed0}")

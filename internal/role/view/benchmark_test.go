@@ -26,11 +26,15 @@ import (
 )
 
 const (
-	skusPerStore      = 10_000
-	changesPerSegment = 200
+	skusPerStore             = 10_000
+	changesPerSegment        = 200
+	benchmarkDiskMemoryBytes = 512 << 20
 )
 
-var benchmarkChangeCount = flag.Int("changes", 10_000_000, "number of changes that BenchmarkApply applies")
+var (
+	benchmarkChangeCount = flag.Int("changes", 10_000_000, "number of changes that BenchmarkApply applies")
+	maxResidentBytes     = flag.Int("resident-bytes", defaultMaxResidentBytes, "size at which a benchmark's view moves to disk")
+)
 
 // rowGenerator returns the key of a row and a new value for it.
 type rowGenerator func(random *rand.Rand, rowNumber int) (key, value []byte)
@@ -64,6 +68,14 @@ func newBenchmarkView(b *testing.B, viewName, directory string) benchmarkView {
 	logger := slog.New(slog.DiscardHandler)
 	view := viewtest.ParseConfig(b, viewtest.ConfigYAML).FindTable([]byte(viewName)).View
 	d := newDataset(view, keyspace.AllSlots, newViewMetrics(prometheus.NewRegistry(), logger, viewName))
+	d.disks = newDiskSet(vfs.Default, directory, logger)
+	d.planDisk = func(tableBytes int) int {
+		if tableBytes <= *maxResidentBytes {
+			return 0
+		}
+		return benchmarkDiskMemoryBytes
+	}
+	b.Cleanup(d.release)
 	return benchmarkView{dataset: d, persister: &persister{dataset: d, directory: checkpoint.NewDirectory(vfs.Default, directory, viewName), logger: logger}}
 }
 
@@ -144,8 +156,9 @@ func BenchmarkApply(b *testing.B) {
 				b.ReportMetric(float64(*benchmarkChangeCount)/v.applyChanges(b, workload.generate, rowCount).Seconds(), "changes/cpu-s")
 				require.Zero(b, v.metrics.rowErrorCount.Load())
 
+				v.release()
 				restarted, start := newBenchmarkView(b, workload.viewName, directory), time.Now()
-				restarted.persister.recoverState(b.Context())
+				restarted.persister.recoverState(b.Context(), benchmarkDiskMemoryBytes)
 				b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 				require.Greater(b, restarted.position, freshness.CommitIndex(1))
 				b.ReportMetric(0, "ns/op")

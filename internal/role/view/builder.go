@@ -8,7 +8,8 @@
 //     after a restart (TestSubscriberResumesWithoutReset).
 //   - Views share no stream, lock or file, so one never ages another (TestAddedViewIsRefusedUntilCaughtUp).
 //   - A large change blocks no read (TestPreviousAsOfIsServedDuringLargeChange).
-//   - A view that does not fit in memory is refused (TestViewPastMemoryLimitIsRefusedAndOthersAreServed).
+//   - A large view moves to disk, and then restarts without a load (TestLargeViewMovesToDisk).
+//   - A view that fits in neither is refused (TestViewPastMemoryLimitIsRefusedAndOthersAreServed).
 package view
 
 import (
@@ -42,6 +43,8 @@ type Builder struct {
 	// standbyWorkers is replaced as a whole. It can briefly share one with workers.
 	standbyWorkers atomic.Pointer[[]*worker]
 	preparations   chan preparation
+	// maxResidentBytes is the size from which a view may move to disk although memory is free.
+	maxResidentBytes int
 }
 
 // New returns a Builder and registers its services.
@@ -49,6 +52,7 @@ func New(env *environment.Environment) (*Builder, error) {
 	b := &Builder{
 		env: env, directory: env.FileSystem.PathJoin(env.DataDirectory, "views"), evictions: make(chan eviction, 1),
 		pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), preparations: make(chan preparation),
+		maxResidentBytes: defaultMaxResidentBytes,
 	}
 	env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_view_max_memory_bytes", Help: "builder.max_memory, for all views of the node.",
@@ -138,7 +142,7 @@ func (b *Builder) reconcileWorkers(ctx context.Context, fail func(error), evicte
 		} else if retained[name] != w {
 			w.stop()
 		}
-		if w == evicted.worker {
+		if w == evicted.worker && !evicted.keepsState {
 			w.removeState()
 		}
 	}
@@ -155,7 +159,7 @@ func (b *Builder) reconcileWorkers(ctx context.Context, fail func(error), evicte
 			w.replacesServing = evicted.wasServing
 		}
 		if isEvicted && !evicted.canRestart {
-			w.disable(ctx, configuration)
+			w.disable(ctx, configuration, evicted.diskError)
 		} else {
 			// checkMemory must find the worker from its first row on.
 			defer w.start(ctx, fail)

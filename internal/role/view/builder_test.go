@@ -1,6 +1,7 @@
 package view
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -25,30 +26,31 @@ import (
 
 const healthyAge = 200 * time.Millisecond
 
-// corruptFiles overwrites one byte in about a third of the state files.
-func corruptFiles(t *testing.T, random *rand.Rand, fileSystem vfs.FS) {
-	directories, _ := fileSystem.List("/views") // The directory does not exist before the first checkpoint.
-	for _, directory := range slices.Sorted(slices.Values(directories)) {
-		names, err := fileSystem.List("/views/" + directory)
+// corruptFiles overwrites one byte in about a third of the files below directory.
+func corruptFiles(t *testing.T, random *rand.Rand, fileSystem vfs.FS, directory string) {
+	names, _ := fileSystem.List(directory) // The directory does not exist before the first checkpoint.
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		path := fileSystem.PathJoin(directory, name)
+		info, err := fileSystem.Stat(path)
 		require.NoError(t, err)
-		for _, name := range slices.Sorted(slices.Values(names)) {
-			file, err := fileSystem.OpenReadWrite("/views/"+directory+"/"+name, vfs.WriteCategoryUnspecified)
+		if info.IsDir() {
+			corruptFiles(t, random, fileSystem, path)
+		} else if info.Size() > 0 && random.IntN(3) == 0 {
+			file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 			require.NoError(t, err)
-			info, err := file.Stat()
-			require.NoError(t, err)
-			if info.Size() > 0 && random.IntN(3) == 0 {
-				_, err = file.WriteAt([]byte{0xA5}, random.Int64N(info.Size()))
-				require.NoError(t, err)
-			}
-			require.NoError(t, file.Close())
+			_, err = file.WriteAt([]byte{0xA5}, random.Int64N(info.Size()))
+			require.NoError(t, errors.Join(err, file.Close()))
 		}
 	}
 }
 
 func TestReadsMatchSourceUnderFaults(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range uint64(3) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			runCluster(t, seed, viewtest.ConfigYAML, func(t *testing.T, c *testCluster) {
+				if seed == 2 {
+					c.maxResidentBytes = 1
+				}
 				random := rand.New(rand.NewPCG(seed, 1))
 				builders := []*testBuilder{c.startBuilder("a", nil), c.startBuilder("upper", nil)}
 				oldDisks := []*vfs.MemFS{vfs.NewCrashableMem(), vfs.NewCrashableMem()}
@@ -72,7 +74,7 @@ func TestReadsMatchSourceUnderFaults(t *testing.T) {
 					case 1:
 						nextDisk, oldDisks[i] = oldDisks[i], disk
 					case 2:
-						corruptFiles(t, random, nextDisk)
+						corruptFiles(t, random, nextDisk, "/views")
 					}
 					builders[i] = c.startBuilder(builders[i].env.Self.Name, nextDisk)
 				}
@@ -280,7 +282,7 @@ func TestSplitSegmentKeepsTransactionsWhole(t *testing.T) {
 		}
 	}
 	var actual [][3]int
-	require.NoError(t, new(dataset).splitSegment(segment, func(from, through freshness.CommitIndex, changes []change.Change) error {
+	require.NoError(t, (&dataset{metrics: &viewMetrics{}}).splitSegment(segment, func(from, through freshness.CommitIndex, changes []change.Change) error {
 		actual = append(actual, [3]int{int(from), int(through), len(changes)})
 		return nil
 	}))

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -43,6 +44,8 @@ type testCluster struct {
 	client       *environment.Environment
 	pool         *routing.Pool
 	source, head *fakeUpstream
+	// maxResidentBytes, unless it is zero, is that of the builders that start later.
+	maxResidentBytes int
 
 	// mutex orders commits and snapshots.
 	mutex    sync.Mutex
@@ -183,6 +186,7 @@ func (c *testCluster) startBuilder(name string, fileSystem vfs.FS) *testBuilder 
 	}
 	builder, err := New(env)
 	require.NoError(c.T, err)
+	builder.maxResidentBytes = cmp.Or(c.maxResidentBytes, builder.maxResidentBytes)
 	return &testBuilder{Builder: builder, stop: testenv.Serve(c.T, env, builder.Run)}
 }
 

@@ -2,11 +2,14 @@ package view
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -14,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/role/view/dataflow"
+	"github.com/betterfield/freshpath/internal/role/view/tiered"
 )
 
 const (
@@ -23,6 +27,8 @@ const (
 	// maxLockedChangeCount is how many changes are applied, up to a transaction boundary, before
 	// readers get a turn.
 	maxLockedChangeCount = 256
+	// diskCostFactor divides that for a view on disk, whose changes take longer.
+	diskCostFactor = 4
 )
 
 var errStopped = errors.New("the view is no longer built by this node")
@@ -44,6 +50,12 @@ type dataset struct {
 	checkMemory func() error
 	// computeRecentLimit returns what replaces maxRecentBytes at present.
 	computeRecentLimit func() int
+	// planDisk returns the memory of the disk to which tables of this size must move, or zero.
+	planDisk func(tableBytes int) int
+	// stopForDisk ends the view after a failure of its disk, and returns an error. The caller holds no lock.
+	stopForDisk  func(cause error) error
+	disks        *diskSet
+	spillRetryAt atomic.Pointer[time.Time]
 
 	// writeMutex guards the fields below, and is held for whole transactions. A change of pipeline's rows,
 	// or of the next three fields, also takes readMutex, after writeMutex. Reads take only readMutex.
@@ -58,12 +70,15 @@ type dataset struct {
 	unlogged change.Segment
 	// hasLogGap says that the log on disk cannot be continued, so a checkpoint is due.
 	hasLogGap bool
+	// spilledPosition is that of the header of the pipeline's disk, or zero.
+	spilledPosition freshness.CommitIndex
 }
 
 func newDataset(view *config.View, slots keyspace.SlotRange, metrics *viewMetrics) *dataset {
 	d := &dataset{view: view, slots: slots, metrics: metrics, tracker: freshness.NewTracker(0), tail: change.NewTail(0, maxRecentBytes)}
 	d.options = dataflow.Options{View: view, Slots: slots, ReportError: metrics.reportRowError, BeginLargeChange: d.servePreviousRows}
 	d.checkMemory, d.computeRecentLimit = func() error { return nil }, func() int { return maxRecentBytes }
+	d.planDisk, d.stopForDisk = func(int) int { return 0 }, func(cause error) error { return cause }
 	d.pipeline = d.newPipeline(0)
 	d.pipeline.CheckProgress = d.recordServingBytes
 	return d
@@ -71,7 +86,7 @@ func newDataset(view *config.View, slots keyspace.SlotRange, metrics *viewMetric
 
 func (d *dataset) newPipeline(index freshness.CommitIndex) *dataflow.Pipeline {
 	options := d.options
-	options.Index, options.CheckProgress = index, d.recordLoadingBytes
+	options.Index, options.CheckProgress, options.SpillDuringLoad = index, d.recordLoadingBytes, d.spillDuringLoad
 	return dataflow.New(options)
 }
 
@@ -85,14 +100,15 @@ func (d *dataset) ApplySegment(segment change.Segment) error {
 		if d.previousRows != nil {
 			d.readMutex.Lock()
 		}
-		if err := d.pipeline.GetError(); err != nil {
+		if pipeline := d.pipeline; pipeline.GetError() != nil {
 			d.pipeline, d.previousRows = nil, nil
 			d.readMutex.Unlock()
 			d.writeMutex.Unlock()
-			return err
+			return d.checkPipeline(pipeline)
 		}
 		d.previousRows, d.position, d.unlogged.Through = nil, through, through
 		d.readMutex.Unlock()
+		d.spillServingTables(false)
 		d.recordSize()
 		if d.hasLogGap = d.hasLogGap || len(d.unlogged.Changes)+len(result.StateChanges) > maxUnloggedBytes; d.hasLogGap {
 			d.unlogged.Changes = nil
@@ -133,6 +149,7 @@ func (d *dataset) servePreviousRows(rows *dataflow.Snapshot, appliedIndex freshn
 func (d *dataset) recordSize() {
 	d.metrics.failedRowCount.Store(int64(d.pipeline.GetFailureCount()))
 	d.metrics.memberPresence.Store(d.pipeline.GetMemberPresence())
+	d.metrics.diskMemoryBytes.Store(int64(d.pipeline.GetDisk().GetMemoryBytes()))
 	if memoryBytes := int64(d.pipeline.GetMemoryBytes()); d.metrics.servingBytes.Swap(memoryBytes) < memoryBytes {
 		_ = d.checkMemory() // Between transactions, a stopped view has nothing to abandon.
 	}
@@ -150,9 +167,12 @@ func (d *dataset) recordLoadingBytes(memoryBytes int) error {
 
 // splitSegment passes consecutive runs of whole transactions to apply.
 func (d *dataset) splitSegment(segment change.Segment, apply func(from, through freshness.CommitIndex, changes []change.Change) error) error {
-	from, changes := segment.From, d.decoded[:0]
+	from, changes, maxCount := segment.From, d.decoded[:0], maxLockedChangeCount
+	if d.metrics.diskMemoryBytes.Load() > 0 {
+		maxCount = max(1, maxCount/diskCostFactor)
+	}
 	for input := range segment.Changes.All() {
-		if count := len(changes); count >= maxLockedChangeCount && input.Index != changes[count-1].Index {
+		if count := len(changes); count >= maxCount && input.Index != changes[count-1].Index {
 			if err := apply(from, changes[count-1].Index, changes); err != nil {
 				return err
 			}
@@ -185,13 +205,18 @@ func (d *dataset) BeginReset(index freshness.CommitIndex) (change.Restore, error
 	return &backfill{dataset: d, pipeline: d.newPipeline(index)}, nil
 }
 
-// replacePipeline serves pipeline, which is at position, from now on.
-func (d *dataset) replacePipeline(pipeline *dataflow.Pipeline, position freshness.CommitIndex, hasLogGap bool) {
+// replacePipeline serves pipeline, which is at position, from now on. It returns the disk of the previous one, or nil.
+func (d *dataset) replacePipeline(
+	pipeline *dataflow.Pipeline, position freshness.CommitIndex, hasLogGap bool,
+) (previousDisk *tiered.Disk) {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	d.readMutex.Lock()
 	defer d.readMutex.Unlock()
-	d.pipeline, d.position, d.hasLogGap = pipeline, position, hasLogGap
+	if d.pipeline != nil {
+		previousDisk = d.pipeline.GetDisk()
+	}
+	d.pipeline, d.position, d.hasLogGap, d.spilledPosition = pipeline, position, hasLogGap, 0
 	d.unlogged = change.Segment{From: position, Through: position}
 	d.metrics.loadingBytes.Store(0)
 	if pipeline != nil {
@@ -200,12 +225,14 @@ func (d *dataset) replacePipeline(pipeline *dataflow.Pipeline, position freshnes
 		d.metrics.outOfMemory.Set(0)
 		d.recordSize()
 	}
+	return previousDisk
 }
 
 // release frees the rows, which subscriptions would keep alive, and truncates the log of those.
 func (d *dataset) release() {
 	d.replacePipeline(nil, 0, true)
 	d.tail.Reset(freshness.MaxCommitIndex)
+	d.disks.closeAll()
 }
 
 // backfill builds a new pipeline from a snapshot, one frame at a time.
@@ -216,19 +243,23 @@ type backfill struct {
 
 func (b *backfill) AddRows(rows change.Batch) error {
 	b.pipeline.LoadRows(rows)
-	return b.pipeline.GetError()
+	return b.dataset.checkPipeline(b.pipeline)
 }
 
 func (b *backfill) Commit() error {
 	if b.pipeline.FinishLoad(); b.pipeline.GetError() != nil {
-		return b.pipeline.GetError()
+		return b.dataset.checkPipeline(b.pipeline)
 	}
-	b.dataset.replacePipeline(b.pipeline, b.pipeline.Index, true)
+	previousDisk := b.dataset.replacePipeline(b.pipeline, b.pipeline.Index, true)
 	b.dataset.tail.Reset(b.pipeline.Index)
+	b.dataset.disks.removeDisk(previousDisk)
 	return nil
 }
 
-func (b *backfill) Abort() { b.dataset.metrics.loadingBytes.Store(0) }
+func (b *backfill) Abort() {
+	b.dataset.metrics.loadingBytes.Store(0)
+	b.dataset.disks.removeDisk(b.pipeline.GetDisk())
+}
 
 // GetTracker implements stream.Feed.
 func (d *dataset) GetTracker() *freshness.Tracker { return d.tracker }
@@ -250,14 +281,17 @@ func (d *dataset) ReadRows(keys [][]byte, visit func(keyIndex int, value []byte,
 	return d.position, err
 }
 
-// ReadCachedRows implements serving.CachedDataset. It visits nothing during a write, because waiting
-// would delay the reads of other views on the same connection.
+// ReadCachedRows implements serving.CachedDataset. It visits nothing during a write or of a view on disk, because
+// waiting would delay the reads of other views on the same connection.
 func (d *dataset) ReadCachedRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) freshness.CommitIndex {
 	if !d.readMutex.TryRLock() {
 		return 0
 	}
 	defer d.readMutex.RUnlock()
-	_ = d.visitRows(keys, visit) // ReadRows reports the error.
+	if d.pipeline == nil || d.pipeline.GetDisk() != nil {
+		return 0
+	}
+	_ = d.visitRows(keys, visit) // Only a disk can fail.
 	return d.position
 }
 
@@ -277,7 +311,7 @@ func (d *dataset) visitRows(keys [][]byte, visit func(keyIndex int, value []byte
 		value, version := readRow(&buffer, key)
 		visit(i, value, version)
 	}
-	return nil
+	return d.pipeline.GetDisk().GetError()
 }
 
 // ScanOrdered implements serving.OrderedDataset.
@@ -292,12 +326,13 @@ func (d *dataset) ScanOrdered(
 	})
 	switch {
 	case err != nil || !needsMore:
+		return d.position, err
 	case d.previousRows != nil:
 		err = d.previousRows.ScanRows(bounds, visit)
 	default:
 		err = d.pipeline.ScanRows(bounds, visit)
 	}
-	return d.position, err
+	return d.position, cmp.Or(d.pipeline.GetDisk().GetError(), err)
 }
 
 // ScanPartition implements serving.PartitionedDataset.
@@ -318,38 +353,42 @@ func (d *dataset) GetLastDelete(key []byte) freshness.CommitIndex {
 	return freshness.MaxCommitIndex
 }
 
-// OpenSnapshot implements stream.Feed. It sorts a copy of the selected keys, without blocking writes.
+// OpenSnapshot implements stream.Feed for a small view. Caches need none, because they read the rows that they miss.
 func (d *dataset) OpenSnapshot(filter change.Filter) (change.Snapshot, error) {
 	if !d.lockPipeline() {
 		return nil, errStopped
 	}
-	snapshot := &outputSnapshot{rows: d.pipeline.TakeSnapshot(), index: d.position}
-	d.writeMutex.Unlock()
-	for key := range snapshot.rows.ListKeys() {
-		if filter.Matches(&change.Change{Slot: keyspace.ComputeSlot(key), Key: key}) {
-			snapshot.keys = append(snapshot.keys, slices.Clone(key))
+	defer d.writeMutex.Unlock()
+	var buffer []byte
+	snapshot, rows, byteCount := &outputSnapshot{index: d.position}, d.pipeline.TakeSnapshot(), 0
+	for key := range rows.ListKeys() {
+		key = slices.Clone(key)
+		value, version := rows.ReadRow(&buffer, key)
+		if byteCount += len(key) + len(value); byteCount > maxRecentBytes {
+			return nil, fmt.Errorf("view=%s exceeds the limit of %d bytes for a snapshot", d.view.Name, maxRecentBytes)
+		}
+		row := change.Change{Index: version, Slot: keyspace.ComputeSlot(key), Key: key, Value: slices.Clone(value)}
+		if filter.Matches(&row) {
+			snapshot.rows = append(snapshot.rows, row)
 		}
 	}
-	slices.SortFunc(snapshot.keys, bytes.Compare)
-	return snapshot, nil
+	slices.SortFunc(snapshot.rows, func(a, b change.Change) int { return bytes.Compare(a.Key, b.Key) })
+	return snapshot, d.pipeline.GetError()
 }
 
 type outputSnapshot struct {
-	rows  *dataflow.Snapshot
 	index freshness.CommitIndex
-	keys  [][]byte
+	rows  []change.Change
 }
 
 func (s *outputSnapshot) GetIndex() freshness.CommitIndex { return s.index }
 
 func (s *outputSnapshot) ReadRows(maxBytes int) (rows change.Batch, err error) {
-	if len(s.keys) == 0 {
+	if len(s.rows) == 0 {
 		return nil, io.EOF
 	}
-	var buffer []byte
-	for ; len(s.keys) > 0 && len(rows) <= maxBytes; s.keys = s.keys[1:] {
-		value, version := s.rows.ReadRow(&buffer, s.keys[0])
-		rows = rows.AppendSet(version, s.keys[0], value)
+	for ; len(s.rows) > 0 && len(rows) <= maxBytes; s.rows = s.rows[1:] {
+		rows = rows.Append(s.rows[0])
 	}
 	return rows, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,6 +19,13 @@ import (
 const (
 	minRetryDelay = time.Minute
 	maxRetryDelay = 16 * time.Minute
+)
+
+const (
+	// A view moves to disk beyond defaultMaxResidentBytes, which a restart loads in about 2 s, or sooner if memory is short.
+	defaultMaxResidentBytes = 112 << 20
+	minDiskMemoryBytes      = 16 << 20
+	maxDiskMemoryBytes      = 4 << 30
 )
 
 // minRecentBytes lets the subscribers and the log of a view continue while the rows fill the limit.
@@ -48,12 +56,36 @@ func (b *Builder) computeRecentLimit() int {
 	return int(min(max(b.computeFreeBytes()/int64(2*viewCount), minRecentBytes), maxRecentBytes))
 }
 
+// computeDiskShare returns the most memory that the disk of one view may use. Half of the limit remains for backfills,
+// large transactions and recent changes.
+func (b *Builder) computeDiskShare() int {
+	return int(min(max(b.getMemoryLimit()/int64(2*max(1, len(b.getWorkers()))), minDiskMemoryBytes), maxDiskMemoryBytes))
+}
+
+// newDiskPlanner returns a dataset.planDisk. The move pauses a view, so its copies move at different sizes.
+func (b *Builder) newDiskPlanner() func(tableBytes int) int {
+	maxTableBytes := b.maxResidentBytes + rand.IntN(b.maxResidentBytes/4+1)
+	return func(tableBytes int) int {
+		if tableBytes <= min(maxTableBytes, minDiskMemoryBytes) {
+			return 0
+		}
+		share, freeBytes := b.computeDiskShare(), b.computeFreeBytes()
+		if tableBytes <= maxTableBytes && (tableBytes <= share || freeBytes >= b.getMemoryLimit()/4) {
+			return 0
+		}
+		return min(share, tableBytes+int(max(0, freeBytes/2)))
+	}
+}
+
 // eviction asks Run to drop the state of a view.
 type eviction struct {
 	worker *worker
 	// canRestart says that the view held two copies of its rows, so one may fit, or that its retry is due.
 	canRestart bool
 	wasServing bool
+	// keepsState says that the view needs only a disk with less memory.
+	keepsState bool
+	diskError  error
 }
 
 // getExtraBytes returns the memory of a load that no reader waits for: that of a new view, or a second copy.
@@ -88,9 +120,31 @@ func (w *worker) checkMemory(ctx context.Context) error {
 	metrics := largest.dataset.metrics
 	evicted := eviction{worker: largest, wasServing: metrics.servingBytes.Load() > 0}
 	evicted.canRestart = evicted.wasServing && metrics.loadingBytes.Load() > 0
+	for _, other := range workers {
+		exceedsShare := other.dataset.metrics.diskMemoryBytes.Load() > int64(b.computeDiskShare())
+		if exceedsShare && largest.getExtraBytes() == 0 {
+			evicted = eviction{worker: other, wasServing: true, canRestart: true, keepsState: true}
+		}
+	}
+	return w.requestEviction(ctx, evicted)
+}
+
+// stopForDisk evicts w, which is backfilled at once if it was serving.
+func (w *worker) stopForDisk(ctx context.Context, cause error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	w.dataset.metrics.diskErrors.Inc()
+	w.persister.logger.Error("the disk of the view has failed, so the view will be rebuilt", "error", cause)
+	wasServing := w.dataset.tracker.Load().Position > 0
+	return w.requestEviction(ctx, eviction{worker: w, wasServing: wasServing, canRestart: wasServing, diskError: cause})
+}
+
+// requestEviction waits for the end of ctx if w itself is evicted. It returns the error of ctx.
+func (w *worker) requestEviction(ctx context.Context, evicted eviction) error {
 	select {
-	case b.evictions <- evicted:
-		if largest == w {
+	case w.builder.evictions <- evicted:
+		if evicted.worker == w {
 			<-ctx.Done()
 		}
 	case <-ctx.Done():
@@ -109,8 +163,8 @@ func (w *worker) inheritRetryDelay(evicted *worker) {
 }
 
 // disable replaces start for a view that does not fit. It holds until the configuration changes, or for retryDelay,
-// since the inputs can shrink.
-func (w *worker) disable(ctx context.Context, configuration *config.Config) {
+// since the inputs can shrink. diskError may be nil.
+func (w *worker) disable(ctx context.Context, configuration *config.Config, diskError error) {
 	env := w.builder.env
 	ctx, w.cancel = context.WithCancel(ctx)
 	w.disabledIn, w.retryDelay = configuration, min(max(2*w.retryDelay, minRetryDelay), maxRetryDelay)
@@ -124,6 +178,10 @@ func (w *worker) disable(ctx context.Context, configuration *config.Config) {
 	})
 	w.refusal = fmt.Errorf("view=%s is stopped on node=%s, because the views there exceed builder.max_memory=%d bytes",
 		w.dataset.view.Name, env.Self.Name, w.builder.getMemoryLimit())
+	if diskError != nil {
+		w.refusal = fmt.Errorf("view=%s is stopped on node=%s, because it is too large for memory and its disk has failed",
+			w.dataset.view.Name, env.Self.Name)
+	}
 	w.dataset.metrics.outOfMemory.Set(1)
 	env.Logger.Error("a view is refused until its next backfill", "error", w.refusal, "retry_after", w.retryDelay)
 }

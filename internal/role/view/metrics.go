@@ -36,6 +36,8 @@ type viewMetrics struct {
 	memberPresence atomic.Pointer[viewlang.MemberPresence]
 	// loadingBytes is the memory of a backfill or a recovery in progress.
 	servingBytes, loadingBytes atomic.Int64
+	// diskMemoryBytes is the part of servingBytes that belongs to a disk.
+	diskMemoryBytes atomic.Int64
 }
 
 func newViewMetrics(registerer prometheus.Registerer, logger *slog.Logger, viewName string) *viewMetrics {

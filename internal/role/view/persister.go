@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/view/checkpoint"
 	"github.com/betterfield/freshpath/internal/role/view/dataflow"
+	"github.com/betterfield/freshpath/internal/role/view/tiered"
 )
 
 const (
@@ -24,13 +25,15 @@ const (
 )
 
 // persister copies a dataset's state to disk in the background. The state can be recomputed, so a
-// disk error is counted and retried, and the view keeps serving.
+// disk error is counted and retried, and a view in memory keeps serving.
 type persister struct {
 	dataset   *dataset
 	directory *checkpoint.Directory
 	logger    *slog.Logger
 	// spare is the memory of the last segment written, which the next but one reuses.
 	spare change.Batch
+	// syncedDisk has replaced the checkpoint.
+	syncedDisk *tiered.Disk
 }
 
 // recovery is a checkpoint.Loader. Replaying the log refills the tail, so subscribers can resume.
@@ -46,12 +49,14 @@ func (r *recovery) BeginLoad(index freshness.CommitIndex) {
 
 func (r *recovery) LoadRows(rows change.Batch) { r.pipeline.LoadState(rows) }
 
-// ReplaySegment leaves its errors to the context of the recovery, whose end is their only cause.
+// ReplaySegment leaves its errors to the context of the recovery and to the disk, which are their only causes.
 func (r *recovery) ReplaySegment(segment change.Segment) {
 	r.pipeline.FinishLoad()
 	_ = r.dataset.splitSegment(segment, func(from, through freshness.CommitIndex, changes []change.Change) error {
 		result := r.pipeline.ReplayChanges(changes)
-		if err := r.dataset.recordLoadingBytes(r.pipeline.GetMemoryBytes()); err != nil {
+		if err := r.dataset.spillDuringLoad(r.pipeline); err != nil {
+			return err
+		} else if err := r.dataset.recordLoadingBytes(r.pipeline.GetMemoryBytes()); err != nil {
 			return err
 		}
 		r.dataset.publishOutput(from, through, result)
@@ -59,23 +64,50 @@ func (r *recovery) ReplaySegment(segment change.Segment) {
 	})
 }
 
-// recoverState fills the dataset from disk. If that fails, it stays empty and is backfilled.
-func (p *persister) recoverState(ctx context.Context) {
+// recoverState fills the dataset from its checkpoint, or else opens its disk with diskMemoryBytes. If that fails, it
+// stays empty and is backfilled. It returns the disk that it has opened, or nil.
+func (p *persister) recoverState(ctx context.Context, diskMemoryBytes int) *tiered.Disk {
+	disk, err := p.dataset.disks.recoverDisk(!p.directory.HasCheckpoint(), diskMemoryBytes)
+	if err = errors.Join(err, p.recoverCheckpoint(ctx)); disk != nil {
+		err = p.openDisk(disk)
+	}
+	if err != nil && ctx.Err() == nil {
+		p.dataset.metrics.diskErrors.Inc()
+		p.logger.Warn("the stored view state is unreadable and will be rebuilt", "error", err)
+	}
+	return disk
+}
+
+func (p *persister) recoverCheckpoint(ctx context.Context) error {
 	loader := &recovery{dataset: p.dataset}
 	position, err := p.directory.Recover(ctx, loader)
 	if err == nil && position > 0 {
 		loader.pipeline.FinishLoad()
 		err = loader.pipeline.GetError()
 	}
-	p.dataset.metrics.loadingBytes.Store(0)
-	if err == nil && position > 0 {
-		p.dataset.tracker.SetLineage(p.directory.ReadLineage())
-		p.dataset.replacePipeline(loader.pipeline, position, false)
-		p.dataset.tracker.Advance(position, freshness.Watermark{})
-	} else if err != nil && ctx.Err() == nil {
-		p.dataset.metrics.diskErrors.Inc()
-		p.logger.Warn("the stored view state is unreadable and will be rebuilt", "error", err)
+	if p.dataset.metrics.loadingBytes.Store(0); err == nil && position > 0 {
+		p.serveRecovered(loader.pipeline, position, p.directory.ReadLineage())
+	} else if loader.pipeline != nil {
+		p.dataset.disks.removeDisk(loader.pipeline.GetDisk())
 	}
+	return err
+}
+
+func (p *persister) openDisk(disk *tiered.Disk) error {
+	pipeline, lineage, err := p.dataset.openPipeline(disk)
+	if err != nil {
+		p.dataset.disks.removeDisk(disk)
+		return err
+	}
+	p.dataset.tail.Reset(pipeline.Index)
+	p.serveRecovered(pipeline, pipeline.Index, lineage)
+	return nil
+}
+
+func (p *persister) serveRecovered(pipeline *dataflow.Pipeline, position freshness.CommitIndex, lineage freshness.Lineage) {
+	p.dataset.tracker.SetLineage(lineage)
+	p.dataset.replacePipeline(pipeline, position, pipeline.GetDisk() != nil)
+	p.dataset.tracker.Advance(position, freshness.Watermark{})
 }
 
 // run persists until ctx ends, and then writes the rest of the log.
@@ -88,6 +120,12 @@ func (p *persister) run(ctx context.Context, nodeName string) {
 			p.markLogGap()
 			watch.Sleep(ctx, diskRetryInterval)
 		}
+	}
+	if d := p.dataset; d.lockPipeline() {
+		if d.pipeline.GetDisk() != nil {
+			d.spillServingTables(true)
+		}
+		d.writeMutex.Unlock()
 	}
 	if err := p.flushLog(); err != nil {
 		p.logger.Warn("cannot write the view state", "error", err)
@@ -106,14 +144,37 @@ func (p *persister) persistState(ctx context.Context) error {
 		return errStopped
 	}
 	rowCount, stateBytes := d.pipeline.GetSize()
+	d.spillServingTables(true)
+	d.recordSize()
+	disk := d.pipeline.GetDisk()
 	isDue := d.hasLogGap || p.directory.GetLogBytes() > max(minCheckpointLogBytes, stateBytes)
 	d.writeMutex.Unlock()
 	d.metrics.stateRows.Set(float64(rowCount))
 	d.metrics.stateBytes.Set(float64(stateBytes))
-	if isDue {
+	switch {
+	case disk != nil:
+		return p.replaceCheckpoint(disk)
+	case isDue:
 		return p.writeCheckpoint(ctx)
+	default:
+		return p.flushLog()
 	}
-	return p.flushLog()
+}
+
+// replaceCheckpoint makes a restart use disk.
+func (p *persister) replaceCheckpoint(disk *tiered.Disk) (err error) {
+	if err = disk.GetError(); err != nil {
+		return p.dataset.stopForDisk(err)
+	}
+	if disk != p.syncedDisk {
+		if err = disk.Sync(); err == nil {
+			err = p.directory.RemoveAll()
+		}
+	}
+	if err == nil {
+		p.syncedDisk = disk
+	}
+	return err
 }
 
 // takeUnlogged returns the segment that continues the log, which is empty after a gap. The caller
@@ -157,6 +218,9 @@ func (p *persister) writeCheckpoint(ctx context.Context) error {
 	d := p.dataset
 	if !d.lockPipeline() {
 		return errStopped
+	} else if d.pipeline.GetDisk() != nil {
+		d.writeMutex.Unlock()
+		return nil
 	}
 	segment, snapshot, index := p.takeUnlogged(), d.pipeline.TakeSnapshot(), d.position
 	d.hasLogGap = false

@@ -49,7 +49,9 @@ func (b *Builder) newWorker(table *config.Table, slots keyspace.SlotRange) *work
 	logger := env.Logger.With("view", table.Name)
 	w := &worker{builder: b, dataset: newDataset(table.View, slots, newViewMetrics(env.Metrics, logger, table.Name))}
 	w.dataset.metrics.addProgressGauges(env.Clock, w.dataset.tracker)
-	directory := checkpoint.NewDirectory(env.FileSystem, env.FileSystem.PathJoin(b.directory, identity), identity)
+	path := env.FileSystem.PathJoin(b.directory, identity)
+	directory := checkpoint.NewDirectory(env.FileSystem, path, identity)
+	w.dataset.disks = newDiskSet(env.FileSystem, path, logger)
 	w.persister = &persister{dataset: w.dataset, directory: directory, logger: logger}
 	w.path.Store(table.Path)
 	return w
@@ -62,8 +64,12 @@ func (w *worker) start(ctx context.Context, fail func(error)) {
 	ctx, w.cancel = context.WithCancel(ctx)
 	w.dataset.checkMemory = func() error { return w.checkMemory(ctx) }
 	w.dataset.computeRecentLimit = w.builder.computeRecentLimit
+	w.dataset.planDisk = w.builder.newDiskPlanner()
+	w.dataset.stopForDisk = func(cause error) error { return w.stopForDisk(ctx, cause) }
 	w.goroutines.Go(func() {
-		w.persister.recoverState(ctx)
+		if disk := w.persister.recoverState(ctx, w.builder.computeDiskShare()); disk != nil {
+			w.goroutines.Go(func() { disk.WarmCache(ctx) })
+		}
 		w.goroutines.Go(func() { w.persister.run(ctx, w.builder.env.Self.Name) })
 		err := w.dataset.followInputs(ctx, func(sink stream.Sink, tracker *freshness.Tracker) error {
 			return w.followStream(ctx, sink, tracker)
@@ -106,6 +112,7 @@ type viewStatus struct {
 	AppliedIndex    freshness.CommitIndex `json:"applied_index"`
 	AgeMilliseconds *int64                `json:"age_ms"`
 	Upstream        string                `json:"upstream,omitempty"`
+	IsOnDisk        bool                  `json:"is_on_disk,omitempty"`
 	FailedRowCount  int64                 `json:"failed_row_count"`
 	RowErrorCount   uint64                `json:"row_error_count"`
 	LastRowError    *viewlang.Reason      `json:"last_row_error,omitempty"`
@@ -132,5 +139,6 @@ func (w *worker) getStatus(progress *freshness.Progress) viewStatus {
 		}
 	}
 	status.FailedRowCount, status.LastRowError = d.metrics.failedRowCount.Load(), d.metrics.lastRowError.Load()
+	status.IsOnDisk = d.metrics.diskMemoryBytes.Load() > 0
 	return status
 }

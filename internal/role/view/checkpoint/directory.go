@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,6 +22,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/store/atomicfile"
 )
 
 const (
@@ -70,6 +72,20 @@ func (d *Directory) listNumbers(suffix string) ([]uint64, error) {
 	}
 	slices.Sort(numbers)
 	return numbers, err
+}
+
+// HasCheckpoint reports whether Recover would read one.
+func (d *Directory) HasCheckpoint() bool {
+	numbers, _ := d.listNumbers(checkpointSuffix) // Recover reports the error.
+	return len(numbers) > 0
+}
+
+// RemoveAll removes the checkpoints and the logs durably.
+func (d *Directory) RemoveAll() error {
+	d.CloseLog()
+	d.logBytes = 0
+	return errors.Join(
+		d.removeFiles(math.MaxUint64, checkpointSuffix, logSuffix), atomicfile.SyncDirectory(d.fileSystem, d.path))
 }
 
 // GetLogBytes returns the size of the logs since the last checkpoint began.

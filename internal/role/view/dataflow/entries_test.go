@@ -14,13 +14,23 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
-// Each group outgrows its own row, is emptied, and grows again.
 func TestGroupKeepsItsOrderAtEverySize(t *testing.T) {
+	t.Run("in memory", func(t *testing.T) { checkGroupOrder(t, false) })
+	t.Run("on disk", func(t *testing.T) { checkGroupOrder(t, true) })
+}
+
+// Each group outgrows its own row, is emptied, and grows again.
+func checkGroupOrder(t *testing.T, usesDisk bool) {
 	const groupCount, rowCount, stepCount, limit = 3, 900, 3000, 150
 	const header = "\n  v: {from: 't:<g>:<id>', key: 'v:<g>', members: {row: number}, "
 	top := newViewHarness(t, header+fmt.Sprintf("top: {limit: %d, by: row, order: ascending}}", limit))
 	extremes := newViewHarness(t, header+"aggregate: {low: min(row), high: max(row)}}")
 	random, index := rand.New(rand.NewPCG(1, 1)), freshness.CommitIndex(1)
+	spillRandom := rand.New(rand.NewPCG(2, 2))
+	if usesDisk {
+		top.useDisk(t)
+		extremes.useDisk(t)
+	}
 	groups := [groupCount]map[int]int{{}, {}, {}}
 	for step := range 3 * stepCount {
 		id, value := random.IntN(rowCount), random.IntN(1000)
@@ -40,6 +50,7 @@ func TestGroupKeepsItsOrderAtEverySize(t *testing.T) {
 		}
 		for h, expected := range map[*harness]string{top: expectedTop, extremes: expectedExtremes} {
 			h.writeRows(t, index, fmt.Sprintf("t:%d:%d", id%groupCount, id), text)
+			h.spillAtRandom(spillRandom)
 			require.Equal(t, expected, h.readRow(fmt.Sprintf("v:%d", id%groupCount)), "step=%d", step)
 		}
 	}

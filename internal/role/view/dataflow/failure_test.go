@@ -151,10 +151,14 @@ func TestAnswersDoNotDependOnFailedBaseRows(t *testing.T) {
 	var harnesses []*harness
 	for _, table := range parseWithFailingBaseRows(t).Tables {
 		if table.View != nil {
-			harnesses = append(harnesses, newHarness(table.View, keyspace.AllSlots.GetPart(0, 2)), newHarness(table.View, keyspace.AllSlots.GetPart(1, 2)))
+			onDisk := newHarness(table.View, keyspace.AllSlots)
+			onDisk.useDisk(t)
+			harnesses = append(harnesses, onDisk,
+				newHarness(table.View, keyspace.AllSlots.GetPart(0, 2)), newHarness(table.View, keyspace.AllSlots.GetPart(1, 2)))
 		}
 	}
 	var answerCount, failureCount, resetCount int
+	spillRandom := rand.New(rand.NewPCG(2, 3))
 	for index := freshness.CommitIndex(2); index < 300; index++ {
 		changes := viewtest.GenerateTransaction(random, index)
 		history.AddTransaction(index, changes)
@@ -179,6 +183,7 @@ func TestAnswersDoNotDependOnFailedBaseRows(t *testing.T) {
 				resetCount++
 			}
 			expectedCount := h.GetFailureCount()
+			h.spillAtRandom(spillRandom)
 			switch random.IntN(20) {
 			case 0:
 				h.restart()

@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
+	"github.com/betterfield/freshpath/internal/role/view/tiered"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
@@ -103,7 +104,8 @@ type groupSet struct {
 }
 
 func newGroupSet(s *stage) *groupSet {
-	return &groupSet{stage: s, sums: make([]viewlang.Decimal, len(s.view.Aggregates))}
+	entries := entrySet{shared: addSortedTable(s.pipeline, entriesTable, getTermPrefix)}
+	return &groupSet{stage: s, entries: entries, sums: make([]viewlang.Decimal, len(s.view.Aggregates))}
 }
 
 func (g *groupSet) addDelta(fromKey []byte, contribution viewlang.Contribution, isRetraction bool) {
@@ -139,13 +141,28 @@ func (g *groupSet) applyEndedTransactions() {
 
 // applyChunk applies the deltas of the current transaction so far. It requires that no other has ended.
 func (g *groupSet) applyChunk() {
-	// Nothing reads the changes that a load makes to the last stage.
-	if g.initialOutputs == nil && g.stage.ordered == nil && (g.stage.consumer != nil || !g.stage.pipeline.isLoading) {
+	if g.initialOutputs == nil && g.emitsChanges() {
 		g.initialOutputs = map[string][]byte{}
 	}
 	g.prefetchGroups()
 	g.applyDeltas(g.deltas, g.stage.index)
 	g.removeDeltas(len(g.deltas))
+}
+
+// emitsChanges is false during a load, which ends with emitLoadedRows.
+func (g *groupSet) emitsChanges() bool { return g.stage.ordered == nil && !g.stage.pipeline.isLoading }
+
+// emitLoadedRows passes each group to the consumer.
+func (g *groupSet) emitLoadedRows() {
+	p, count := g.stage.pipeline, 0
+	for row := range g.stage.outputs.All() {
+		g.stage.emitRow(p.Index, row.Key, decodeOutput(row.Value))
+		if count++; count%p.ChunkLength == 0 {
+			if p.offerSpill(); p.err != nil {
+				return
+			}
+		}
+	}
 }
 
 func (g *groupSet) removeDeltas(count int) {
@@ -199,7 +216,7 @@ func (g *groupSet) updateGroup(deltas []delta) {
 	outputKey := deltas[0].outputKey
 	var row rowtable.Cursor
 	var current group
-	g.stage.outputs.Seek(&row, outputKey, deltas[0].outputHash)
+	g.stage.outputs.Seek(&row, outputKey, deltas[0].outputHash, tiered.AllTiers)
 	if current.decode(row.Value); row.Version == 0 {
 		g.lastID++
 		current.id = g.lastID
@@ -225,12 +242,12 @@ func (g *groupSet) updateGroup(deltas []delta) {
 		g.initialOutputBytes += len(outputKey) + len(previousOutput)
 	}
 	if current.memberCount == 0 {
-		row.Delete()
+		g.stage.outputs.Delete(&row)
 	} else if hasChanged || !current.hasSameState(row.Value) {
 		g.encoded = current.appendTo(resetSlice(g.encoded))
 		current.output = decodeOutput(row.Put(g.encoded, version))
 	}
-	if hasChanged && g.initialOutputs == nil && g.stage.ordered == nil {
+	if hasChanged && g.initialOutputs == nil && g.emitsChanges() {
 		g.stage.emitRow(g.index, outputKey, current.output)
 	}
 }
@@ -307,7 +324,7 @@ func (g *groupSet) updateBoundaries(current *group, deltas []delta) (common []by
 		return nil, current.boundedCount > 0
 	}
 	g.entryKey = appendEntryPrefix(g.entryKey[:0], current.id, boundaryTermNumber)
-	if firstKey, _ := g.entries.findEntry(g.entryKey, g.entryKey); firstKey != nil {
+	if firstKey, _ := g.entries.findFirstEntry(g.entryKey); firstKey != nil {
 		boundaries, keySuffix := codec.CutBytes(firstKey[len(g.entryKey):])
 		return slices.Clone(boundaries), g.findNextRank(firstKey[:len(firstKey)-len(keySuffix)]) != nil
 	}
@@ -317,14 +334,13 @@ func (g *groupSet) updateBoundaries(current *group, deltas []delta) (common []by
 // findNextRank returns the key of the first entry with the prefix g.entryKey after those that start with rankedPrefix, or nil.
 func (g *groupSet) findNextRank(rankedPrefix []byte) []byte {
 	// A keySuffix follows the rank, and starts with a colon.
-	key, _ := g.entries.findEntry(slices.Concat(rankedPrefix, []byte{0xFF}), g.entryKey)
-	return key
+	return g.entries.findKey(slices.Concat(rankedPrefix, []byte{0xFF}), g.entryKey)
 }
 
 // findFailure returns a copy of the failure of the group's lowest failed input key, or nil.
 func (g *groupSet) findFailure(groupID uint64) []byte {
 	g.entryKey = appendEntryPrefix(g.entryKey[:0], groupID, failureTermNumber)
-	_, failure := g.entries.findEntry(g.entryKey, g.entryKey)
+	_, failure := g.entries.findFirstEntry(g.entryKey)
 	return slices.Clone(failure)
 }
 
@@ -432,7 +448,7 @@ func appendEntryPrefix(buffer []byte, groupID uint64, termNumber int) []byte {
 // the key of the last one if it stopped at limit or past MaxRowBytes, and nil if the entries ran out.
 func (g *groupSet) appendEntries(groupID uint64, termNumber, limit int) (lastKey []byte) {
 	g.entryKey = appendEntryPrefix(g.entryKey[:0], groupID, termNumber)
-	for entries, count := g.entries.seekEntry(g.entryKey), 0; ; {
+	for entries, count := g.entries.seekTerm(g.entryKey, limit), 0; ; {
 		key, value := entries.ReadNext(g.entryKey)
 		if key == nil {
 			return nil

@@ -9,11 +9,15 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
-	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
+	"github.com/betterfield/freshpath/internal/role/view/tiered"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
+
+// loadedChunkCount chunks of a load are evaluated between two chances to spill.
+const loadedChunkCount = 16
 
 // affectedRow is a `from` row whose contribution the current transaction can change.
 type affectedRow struct {
@@ -46,8 +50,11 @@ func (s *stage) evaluateLoadedRows() {
 		if s.evaluator.MatchKey(row.Key) {
 			s.affectedKeys = append(s.affectedKeys, row.Key)
 		}
-		if len(s.affectedKeys) == maxRetainedLength/2 {
+		if len(s.affectedKeys) == loadedChunkCount*s.pipeline.ChunkLength {
 			s.applyAffectedRows()
+			if s.pipeline.offerSpill(); s.pipeline.err != nil {
+				return
+			}
 		}
 	}
 	s.applyAffectedRows()
@@ -128,8 +135,10 @@ func (s *stage) collectAffectedKeys() {
 		if s.evaluator.MatchKey(key) {
 			s.affectedKeys = append(s.affectedKeys, key)
 		}
+		canHaveDependents := false
 		for _, join := range s.view.Joins {
 			if join.Mapping == nil {
+				canHaveDependents = canHaveDependents || join.Table == string(keyspace.GetTable(key))
 				continue
 			}
 			var isMapped bool
@@ -137,7 +146,7 @@ func (s *stage) collectAffectedKeys() {
 				s.addAffectedKey(s.mappedKey)
 			}
 		}
-		if s.dependents != nil {
+		if canHaveDependents {
 			s.dependents.visitFromKeys(key, s.addAffectedKey)
 		}
 	}
@@ -239,7 +248,7 @@ func findPendingInput(pending []change.Change, key []byte) (input viewlang.Input
 // dependentIndex finds the `from` rows that look up a key, whether or not that key exists.
 type dependentIndex struct {
 	// entries has empty values. A key is a length-prefixed joined key followed by a `from` key.
-	entries  sortedmap.Map
+	entries  *tiered.Sorted
 	entryKey []byte
 }
 
@@ -257,7 +266,14 @@ func (d *dependentIndex) visitEntries(fromKey, joinedKeys []byte, visit func(ent
 
 func (d *dependentIndex) visitFromKeys(joinedKey []byte, visit func(fromKey []byte)) {
 	d.entryKey = codec.AppendBytes(d.entryKey[:0], joinedKey)
-	for entryKey := range d.entries.ListPrefix(d.entryKey) {
-		visit(entryKey[len(d.entryKey):])
-	}
+	d.entries.Scan(keyspace.Bounds{Lower: d.entryKey, Upper: keyspace.ComputePrefixEnd(d.entryKey)},
+		func(entryKey, _ []byte) bool {
+			visit(entryKey[len(d.entryKey):])
+			return true
+		})
+}
+
+func getJoinedKeyPrefix(entryKey []byte) []byte {
+	_, fromKey := codec.CutBytes(entryKey)
+	return entryKey[:len(entryKey)-len(fromKey)]
 }

@@ -19,7 +19,7 @@ func (p *Pipeline) GetMemberPresence() *viewlang.MemberPresence { return p.membe
 
 // saveMemberPresence adds a change of memberPresence to the state changes, of which the last has index.
 func (p *Pipeline) saveMemberPresence(index freshness.CommitIndex) {
-	if p.hasPresenceChanged && !p.isRestoring && index != 0 {
+	if p.hasPresenceChanged && !p.isRestoring && p.disk == nil && index != 0 {
 		p.result.StateChanges = p.result.StateChanges.Append(encodeMemberPresence(index, p.memberPresence.EncodeStates()))
 	}
 	p.hasPresenceChanged = false

@@ -99,11 +99,10 @@ func (t *stageTables) decodeOrderedValue(stored []byte) (value []byte, version f
 }
 
 func (t *stageTables) readOrderedRow(key []byte) (value []byte, version freshness.CommitIndex) {
-	t.ordered.Scan(keyspace.Bounds{Lower: key, Upper: append(slices.Clip(key), 0)}, func(_, stored []byte) bool {
-		value, version = t.decodeOrderedValue(stored)
-		return false
-	})
-	return value, version
+	if stored := t.ordered.Get(key); len(stored) > 0 {
+		return t.decodeOrderedValue(stored)
+	}
+	return nil, 0
 }
 
 // findRangeFailure returns a failure that covers the first group within bounds, or that can cover any of several.
@@ -115,6 +114,9 @@ func (t *stageTables) findRangeFailure(bounds keyspace.Bounds) []byte {
 			t.failedScopes.containsKey(groupKey[:len(groupKey)-1]) {
 			return t.encodeScopeFailure()
 		}
+	}
+	if prefix == nil {
+		return nil
 	}
 	failure, _ := t.readOrderedRow(prefix)
 	return failure
@@ -131,7 +133,7 @@ func (t *stageTables) scanRows(
 		t.ordered.Scan(bounds, func(key, stored []byte) bool {
 			value, version := t.decodeOrderedValue(stored)
 			if viewlang.IsFailure(value) {
-				failure = value
+				failure = slices.Clone(value)
 			}
 			return failure == nil && visit(key, value, version)
 		})

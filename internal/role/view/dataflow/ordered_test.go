@@ -151,6 +151,9 @@ func TestOrderedViewMatchesEvaluationFromScratch(t *testing.T) {
 		random, state := rand.New(rand.NewPCG(uint64(seed), 5)), viewtest.State{}
 		slots := keyspace.AllSlots.GetPart(seed%2, 1+seed%2)
 		harnesses := []*harness{newOrderedHarness(t, "aisle", slots), newOrderedHarness(t, "by_product", slots)}
+		for i := 0; i < len(harnesses) && seed%3 == 0; i++ {
+			harnesses[i].useDisk(t)
+		}
 		for index := freshness.CommitIndex(2); index < 400; index++ {
 			changes := generateOrderedTransaction(random, index)
 			state.ApplyChanges(changes)

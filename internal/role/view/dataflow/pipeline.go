@@ -1,11 +1,11 @@
-// Package dataflow maintains the rows of one view incrementally, in memory. It does no I/O.
+// Package dataflow maintains the rows of one view incrementally, in tables of package tiered.
 //
 // A Pipeline has one stage for the view and one for each view below it, all fed by a single stream of
 // base tables. So the inputs of a stage are always at one index, whichever shards they belong to.
 //
 // A stage's state is what it keeps of its base table rows: the rows themselves if it has joins, and
 // otherwise only their contributions. Groups, join indexes and the rows of lower stages are derived
-// from that state, so only the state is checkpointed.
+// from that state, so only the state is checkpointed. A spill writes all tables to disk instead.
 //
 // Invariant: after each transaction the rows equal an evaluation from scratch, and the output changes
 // turn the previous rows into them (TestPipelineMatchesEvaluationFromScratch, TestViewsMatchReferenceEvaluator).
@@ -21,6 +21,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/role/view/tiered"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
@@ -64,6 +65,8 @@ type Options struct {
 	// CheckProgress, if set, is called with GetMemoryBytes between the chunks of a transaction or a load. An error
 	// abandons the Pipeline, of which only GetError may then be used.
 	CheckProgress func(memoryBytes int) error
+	// SpillDuringLoad, if set, is called during a load whenever the tables may be spilled. An error abandons the Pipeline.
+	SpillDuringLoad func(*Pipeline) error
 }
 
 // BuildInputFilter returns the filter of the rows and changes that the Pipeline needs.
@@ -91,11 +94,15 @@ type Result struct {
 type Pipeline struct {
 	Options
 	// stages are in evaluation order, so the view itself is the last.
-	stages       []*stage
+	stages []*stage
+	// tables holds those of the stageCount stages that have been created. disk is nil before the first spill.
+	tables       []table
+	stageCount   int
+	disk         *tiered.Disk
 	result       Result
 	outputCount  int
 	failureCount int
-	// err is the first error of CheckProgress.
+	// err is the first error of CheckProgress, SpillDuringLoad or disk.
 	err error
 	// appliedIndex is that of the last transaction that the current ApplyChanges has completed, or zero.
 	appliedIndex        freshness.CommitIndex
@@ -173,6 +180,7 @@ func (p *Pipeline) loadBatch(rows change.Batch, isState bool) {
 		s.applyChunk()
 	}
 	p.applyStatuses()
+	p.offerSpill()
 }
 
 // FinishLoad computes the rows of the view. It does nothing unless it follows LoadRows or LoadState.
@@ -185,16 +193,19 @@ func (p *Pipeline) FinishLoad() {
 			s.evaluateLoadedRows()
 		}
 		s.applyChunk()
-		s.finishTransaction()
+		if s.finishTransaction(); s.groups != nil && s.consumer != nil {
+			s.groups.emitLoadedRows()
+		}
+		p.offerSpill()
 	}
 	p.isLoading, p.hasPresenceChanged, p.scopeChanges = false, false, nil
 }
 
-// GetError returns the error of CheckProgress that has abandoned the Pipeline, or nil.
-func (p *Pipeline) GetError() error { return p.err }
+// GetError returns the error that has abandoned the Pipeline, or nil. That of a disk also voids the results of reads.
+func (p *Pipeline) GetError() error { return cmp.Or(p.err, p.disk.GetError()) }
 
 func (p *Pipeline) checkProgress() {
-	if p.err == nil && p.CheckProgress != nil {
+	if p.err = p.GetError(); p.err == nil && p.CheckProgress != nil {
 		p.err = p.CheckProgress(p.GetMemoryBytes())
 	}
 }
@@ -288,7 +299,7 @@ func (p *Pipeline) ReadRow(buffer *[]byte, key []byte) (value []byte, version fr
 	return p.getLastStage().readRow(buffer, key)
 }
 
-// GetSize returns the number of stored rows in all stages, and their size.
+// GetSize returns the number of rows in memory in all stages, and their size.
 func (p *Pipeline) GetSize() (rowCount, byteCount int) {
 	for _, s := range p.stages {
 		for _, table := range s.listTables() {
@@ -299,21 +310,12 @@ func (p *Pipeline) GetSize() (rowCount, byteCount int) {
 	return rowCount, byteCount
 }
 
-// GetMemoryBytes returns the memory of the rows and their indexes in all stages, and of a large transaction in progress.
-func (p *Pipeline) GetMemoryBytes() (byteCount int) {
-	scratchBytes := 0
+// GetMemoryBytes returns the memory of the tables and of their disk, and of a large transaction in progress.
+func (p *Pipeline) GetMemoryBytes() int {
+	byteCount, scratchBytes := p.GetTableBytes()+p.disk.GetMemoryBytes(), 0
 	for _, s := range p.stages {
-		scratchBytes += s.pendingBytes
-		byteCount += s.rows.GetMemoryBytes()
-		if s.groups != nil {
-			byteCount += s.outputs.GetMemoryBytes() + s.groups.entries.shared.GetMemoryBytes()
-			scratchBytes += s.groups.initialOutputBytes
-		}
-		if s.dependents != nil {
-			byteCount += s.dependents.entries.GetMemoryBytes()
-		}
-		if s.ordered != nil {
-			byteCount += s.ordered.GetMemoryBytes()
+		if scratchBytes += s.pendingBytes; s.groups != nil {
+			byteCount, scratchBytes = byteCount+s.groups.entries.headBytes, scratchBytes+s.groups.initialOutputBytes
 		}
 	}
 	return byteCount + max(0, scratchBytes-uncountedScratchBytes)

@@ -2,13 +2,16 @@ package dataflow_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -16,6 +19,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/role/view/dataflow"
+	"github.com/betterfield/freshpath/internal/role/view/tiered"
 	"github.com/betterfield/freshpath/internal/role/view/viewtest"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
@@ -30,6 +34,8 @@ type harness struct {
 	checkpoint      *dataflow.Snapshot
 	checkpointIndex freshness.CommitIndex
 	log             change.Batch
+	// openDisk is nil unless the harness spills now and then.
+	openDisk func() *tiered.Disk
 }
 
 func newHarness(view *config.View, slots keyspace.SlotRange) *harness {
@@ -39,6 +45,42 @@ func newHarness(view *config.View, slots keyspace.SlotRange) *harness {
 	}})
 	h.takeCheckpoint(1)
 	return h
+}
+
+// useDisk makes h spill during each load, and at other random times. Its disk flushes and compacts every few KiB.
+func (h *harness) useDisk(t *testing.T) {
+	var disk *tiered.Disk
+	closeDisk := func() {
+		if disk != nil {
+			require.NoError(t, errors.Join(disk.GetError(), disk.Close()))
+		}
+	}
+	t.Cleanup(closeDisk)
+	h.openDisk = func() *tiered.Disk {
+		closeDisk()
+		var err error
+		disk, err = tiered.OpenDisk(vfs.NewMem(), "tables", 160<<10, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		return disk
+	}
+	h.SpillDuringLoad = h.spillTables
+}
+
+func (h *harness) spillTables(p *dataflow.Pipeline) error {
+	disk := p.GetDisk()
+	if disk == nil {
+		disk = h.openDisk()
+	}
+	p.WriteTables(disk)
+	p.SetDisk(disk)
+	return disk.Commit(nil)
+}
+
+// spillAtRandom does nothing without useDisk. An error stays in the disk.
+func (h *harness) spillAtRandom(random *rand.Rand) {
+	if h.openDisk != nil && random.IntN(3) == 0 {
+		_ = h.spillTables(h.Pipeline)
+	}
 }
 
 func (h *harness) resetPipeline(index freshness.CommitIndex) {
@@ -52,6 +94,13 @@ func (h *harness) takeCheckpoint(index freshness.CommitIndex) {
 }
 
 func (h *harness) restart() {
+	if disk := h.GetDisk(); disk != nil {
+		err := h.spillTables(h.Pipeline)
+		if h.Pipeline, _ = dataflow.Open(h.Options, disk, h.AppendVariables(nil)); err != nil || h.Pipeline == nil {
+			panic(fmt.Sprint("cannot reopen the tables: ", err))
+		}
+		return
+	}
 	h.resetPipeline(h.checkpointIndex)
 	for row := range h.checkpoint.ListState() {
 		h.LoadState(change.Batch(nil).Append(row))
@@ -81,6 +130,7 @@ func (h *harness) backfill(state viewtest.State, index freshness.CommitIndex) {
 
 // injectFault now and then takes a checkpoint, restarts or backfills.
 func (h *harness) injectFault(random *rand.Rand, state viewtest.State, index freshness.CommitIndex) {
+	h.spillAtRandom(random)
 	switch random.IntN(60) {
 	case 0:
 		h.takeCheckpoint(index)
@@ -131,7 +181,7 @@ func (h *harness) checkRows(t *testing.T, history *viewtest.History, index fresh
 
 func TestPipelineMatchesEvaluationFromScratch(t *testing.T) {
 	configuration := viewtest.ParseConfig(t, viewtest.ConfigYAML)
-	for seed := range uint64(7) {
+	for seed := range uint64(9) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			random, history := rand.New(rand.NewPCG(seed, 1)), viewtest.NewHistory()
@@ -142,7 +192,9 @@ func TestPipelineMatchesEvaluationFromScratch(t *testing.T) {
 				}
 			}
 			for _, h := range harnesses {
-				h.ChunkLength = []int{0, 1, 3}[seed/3]
+				if h.ChunkLength = []int{0, 1, 3}[seed/3]; seed >= 7 {
+					h.useDisk(t)
+				}
 				h.resetPipeline(1)
 			}
 			outputCount := 0

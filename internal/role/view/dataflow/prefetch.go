@@ -6,6 +6,8 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
+	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
+	"github.com/betterfield/freshpath/internal/role/view/tiered"
 )
 
 // prefetchLength is how many changes are prefetched together. With many more, the first rows miss again (journal/view-speed.md).
@@ -13,17 +15,17 @@ const prefetchLength = 32
 
 // prefetcher loads the stored rows that a batch of changes or reads will look up. It changes no result.
 type prefetcher struct {
-	rowtable.Prefetcher
+	tiered.Prefetcher
 	fromKey, joinedKey []byte
 }
 
 // addFromRow schedules the row at fromKey and the joined rows whose keys follow from it.
 func (p *prefetcher) addFromRow(tables *stageTables, fromKey []byte) {
-	p.AddKey(tables.rows, fromKey)
+	p.AddKey(tables.rows, fromKey, tiered.AllTiers)
 	for _, join := range tables.view.Joins {
 		if join.Mapping != nil {
 			p.joinedKey = join.Mapping.AppendMappedKey(p.joinedKey[:0], fromKey)
-			p.AddKey(tables.rows, p.joinedKey)
+			p.AddKey(tables.rows, p.joinedKey, tiered.AllTiers)
 		}
 	}
 }
@@ -54,35 +56,36 @@ func (g *groupSet) prefetchGroups() {
 	for deltas := range slices.Chunk(g.deltas[g.prefetchedCount:], 2*prefetchLength) {
 		for i := range deltas {
 			if startsGroup(deltas, i) {
-				deltas[i].outputHash = loader.AddKey(g.stage.outputs, deltas[i].outputKey)
+				deltas[i].outputHash = loader.AddKey(g.stage.outputs, deltas[i].outputKey, tiered.AllTiers)
 			} else {
 				deltas[i].outputHash = deltas[i-1].outputHash
 			}
 		}
-		if loader.Flush(); g.entries.shared.GetMemoryBytes() > 0 {
-			g.prefetchEntries(deltas)
+		loader.Flush()
+		if entries := g.entries.shared.GetResidentMap(); entries != nil && entries.GetMemoryBytes() > 0 {
+			g.prefetchEntries(entries, deltas)
 		}
 	}
 	g.prefetchedCount = len(g.deltas)
 }
 
-func (g *groupSet) prefetchEntries(deltas []delta) {
+func (g *groupSet) prefetchEntries(entries *sortedmap.Map, deltas []delta) {
 	var row rowtable.Cursor
 	var stored group
 	for i := range deltas {
 		if startsGroup(deltas, i) {
-			g.stage.outputs.Seek(&row, deltas[i].outputKey, deltas[i].outputHash)
+			g.stage.outputs.Seek(&row, deltas[i].outputKey, deltas[i].outputHash, tiered.AllTiers)
 			stored.hasSharedEntries = false
 			stored.decode(row.Value)
 		}
 		terms := deltas[i].terms
 		for number := 0; stored.hasSharedEntries && number < max(1, len(g.stage.view.Aggregates)); number++ {
 			if rank, value := terms.ReadNext(); len(value) > 0 {
-				g.entries.shared.PrefetchKey(g.buildEntryKey(stored.id, &deltas[i], number, rank))
+				entries.PrefetchKey(g.buildEntryKey(stored.id, &deltas[i], number, rank))
 			}
 		}
 	}
-	g.entries.shared.FlushPrefetch()
+	entries.FlushPrefetch()
 }
 
 // prefetchInputs covers the stages with joins.
@@ -104,7 +107,7 @@ func (p *Pipeline) PrefetchRows(keys [][]byte) {
 	for _, key := range keys {
 		var isMapped bool
 		if tables.outputs != nil {
-			loader.AddKey(tables.outputs, key)
+			loader.AddKey(tables.outputs, key, tiered.AllTiers)
 		} else if loader.fromKey, isMapped = tables.view.OutputMapping.AppendFromKey(loader.fromKey[:0], key); isMapped {
 			loader.addFromRow(tables, loader.fromKey)
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
-	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
+	"github.com/betterfield/freshpath/internal/role/view/tiered"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
@@ -19,12 +19,12 @@ type stageTables struct {
 	number     keyspace.Slot
 	baseTables []string
 	// rows maps input keys to JSON values if the view has joins, and otherwise to contributions.
-	rows *rowtable.Table
+	rows *tiered.Rows
 	// outputs maps output keys to groups. It is nil if output rows are derived from rows on each read.
-	outputs *rowtable.Table
+	outputs *tiered.Rows
 	// ordered is set in an ordered view, whose outputs only find the groups that fail. It holds each row, and the
 	// failure of a group at its prefix. A value follows its version.
-	ordered *sortedmap.Map
+	ordered *tiered.Sorted
 	// failedScopes and tableStatuses are nil below the last stage.
 	failedScopes  failedScopes
 	tableStatuses map[string]change.Change
@@ -43,11 +43,11 @@ func (t *stageTables) readsBaseTable(key []byte) bool {
 	return false
 }
 
-func (t *stageTables) listTables() []*rowtable.Table {
+func (t *stageTables) listTables() []*tiered.Rows {
 	if t.outputs == nil {
-		return []*rowtable.Table{t.rows}
+		return []*tiered.Rows{t.rows}
 	}
-	return []*rowtable.Table{t.rows, t.outputs}
+	return []*tiered.Rows{t.rows, t.outputs}
 }
 
 func (t *stageTables) getInput(key []byte) viewlang.Input {
@@ -103,7 +103,7 @@ func (t *stageTables) convertRow(buffer *[]byte, row rowtable.Row) (outputKey, v
 	return outputKey, value, version
 }
 
-// Snapshot is a Pipeline's content between two transactions. It may be read during later writes.
+// Snapshot is a Pipeline's content between two transactions. It may be read during later writes, until a spill.
 type Snapshot struct {
 	stages       []stageTables
 	memberStates []byte
@@ -130,7 +130,7 @@ func (t *stageTables) cloneTables() stageTables {
 	return clone
 }
 
-// ListState yields the input of LoadState.
+// ListState yields the input of LoadState. It requires a Pipeline without a disk.
 func (s *Snapshot) ListState() iter.Seq[change.Change] {
 	return func(yield func(change.Change) bool) {
 		if len(s.memberStates) > 0 && !yield(encodeMemberPresence(s.stages[0].minVersion, s.memberStates)) {
@@ -161,7 +161,7 @@ func (s *Snapshot) ListKeys() iter.Seq[[]byte] {
 			}
 		}
 		if last.ordered != nil {
-			last.ordered.Scan(keyspace.Bounds{}, func(key, _ []byte) bool { return yield(key) })
+			last.ordered.ScanAll(yield)
 			return
 		}
 		tables := last.listTables()

@@ -2,7 +2,6 @@ package dataflow
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -11,7 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
-	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
+	"github.com/betterfield/freshpath/internal/role/view/tiered"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
@@ -52,25 +51,27 @@ type stage struct {
 
 func newStage(pipeline *Pipeline, view *config.View, isNeeded func([]byte) bool, emit func(*change.Change)) *stage {
 	s := &stage{
-		stageTables: stageTables{view: view, rows: rowtable.New(rand.Uint64()), minVersion: pipeline.Index},
+		stageTables: stageTables{view: view, minVersion: pipeline.Index},
 		pipeline:    pipeline, index: pipeline.Index, evaluator: view.AcquireEvaluator(), isNeeded: isNeeded, emit: emit,
 	}
+	s.rows = addTable(pipeline, rowsTable, tiered.NewRows)
 	for _, table := range view.Inputs {
 		if !slices.ContainsFunc(view.InputViews, func(input *config.View) bool { return input.Name == table }) {
 			s.baseTables = append(s.baseTables, table)
 		}
 	}
 	if slices.ContainsFunc(view.Joins, func(join viewlang.Join) bool { return join.Mapping == nil }) {
-		s.dependents = &dependentIndex{}
+		s.dependents = &dependentIndex{entries: addSortedTable(pipeline, dependentsTable, getJoinedKeyPrefix)}
 	}
 	if view.IsOrdered() {
-		s.ordered, s.lastDeletes = &sortedmap.Map{}, &DeleteIndex{}
+		s.ordered, s.lastDeletes = addSortedTable(pipeline, orderedTable, nil), &DeleteIndex{}
 		s.lastDeletes.recordAll(pipeline.Index)
 	}
 	if view.OutputMapping == nil {
-		s.outputs = rowtable.New(rand.Uint64())
+		s.outputs = addTable(pipeline, outputsTable, tiered.NewRows)
 		s.groups = newGroupSet(s)
 	}
+	pipeline.stageCount++
 	return s
 }
 
@@ -197,9 +198,14 @@ func (s *stage) applyPending(index freshness.CommitIndex) {
 func (s *stage) applyContributions() {
 	var hashes [prefetchLength]rowtable.Hash
 	var row rowtable.Cursor
+	// A load has each key once, so it need not search the disk.
+	tier := tiered.AllTiers
+	if s.pipeline.isLoading {
+		tier = tiered.MemoryOnly
+	}
 	for batch := range slices.Chunk(s.pending, prefetchLength) {
 		for i := range batch {
-			hashes[i] = s.pipeline.prefetcher.AddKey(s.rows, batch[i].Key)
+			hashes[i] = s.pipeline.prefetcher.AddKey(s.rows, batch[i].Key, tier)
 		}
 		s.pipeline.prefetcher.Flush()
 		for i := range batch {
@@ -210,7 +216,7 @@ func (s *stage) applyContributions() {
 				}
 				s.index = input.Index
 			}
-			if s.rows.Seek(&row, input.Key, hashes[i]); !bytes.Equal(row.Value, input.Value) {
+			if s.rows.Seek(&row, input.Key, hashes[i], tier); !bytes.Equal(row.Value, input.Value) {
 				s.scratch = append(s.scratch, row.Value...)
 				s.writeRow(&row, input)
 				s.replaceContribution(input.Key, s.scratch[len(s.scratch)-len(row.Value):], input.Value)
@@ -231,7 +237,7 @@ func (s *stage) finishTransaction() {
 
 func (s *stage) writeInput(input *change.Change) {
 	var row rowtable.Cursor
-	s.rows.Seek(&row, input.Key, s.rows.HashKey(input.Key))
+	s.rows.Seek(&row, input.Key, s.rows.HashKey(input.Key), tiered.MemoryOnly)
 	s.writeRow(&row, input)
 }
 
@@ -240,10 +246,10 @@ func (s *stage) writeRow(row *rowtable.Cursor, input *change.Change) {
 	if input.Kind == change.KindSet {
 		row.Put(input.Value, input.Index)
 	} else {
-		row.Delete()
+		s.rows.Delete(row)
 		s.lastDeleteIndex = input.Index
 	}
-	if p := s.pipeline; !p.isLoading && !p.isRestoring && s.readsBaseTable(input.Key) {
+	if p := s.pipeline; !p.isLoading && !p.isRestoring && p.disk == nil && s.readsBaseTable(input.Key) {
 		p.result.StateChanges = appendChange(p.result.StateChanges, input, s.number)
 	}
 }

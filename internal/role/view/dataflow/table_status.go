@@ -20,7 +20,7 @@ func (p *Pipeline) copyTableStatus(status change.Change) {
 	} else {
 		delete(p.getLastStage().tableStatuses, string(status.Key))
 	}
-	if !p.isLoading && !p.isRestoring {
+	if !p.isLoading && !p.isRestoring && p.disk == nil {
 		p.result.StateChanges = p.result.StateChanges.Append(status)
 	}
 	p.appendOutput(&status)

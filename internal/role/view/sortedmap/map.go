@@ -22,7 +22,7 @@ const (
 	maxBlockLength = 128
 )
 
-// Map is used by one goroutine, except that calls of Scan may run concurrently. The zero value is empty.
+// Map is used by one goroutine, except for Iterate. The zero value is empty.
 type Map struct {
 	// blocks each have the lower bound of their first leaf. That of the first block is empty.
 	blocks []block
@@ -102,7 +102,7 @@ func (m *Map) findWritableLeaf(key []byte) *leaf {
 	return l
 }
 
-// Clone returns a copy for Scan, which may be read while m is written. The two share their leaves.
+// Clone returns a copy for Iterate, which may be read while m is written. The two share their leaves.
 func (m *Map) Clone() *Map {
 	clone := &Map{blocks: slices.Clone(m.blocks)}
 	for i, b := range m.blocks {

@@ -14,10 +14,10 @@ import (
 )
 
 func scanEntries(m *Map, bounds keyspace.Bounds) (entries []string) {
-	m.Scan(bounds, func(key, value []byte) bool {
+	iterator := m.Iterate(bounds)
+	for key, value := iterator.ReadNext(); key != nil; key, value = iterator.ReadNext() {
 		entries = append(entries, string(key)+"="+string(value))
-		return true
-	})
+	}
 	return entries
 }
 
