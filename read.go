@@ -1,6 +1,7 @@
 package freshpath
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -48,6 +49,10 @@ func (r *Result) setLabel(answer *lookup.Answer, status freshness.Status, age ti
 type ReadOption struct {
 	budget time.Duration
 	scope  lookup.Scope
+}
+
+func (o ReadOption) mergeWith(other ReadOption) ReadOption {
+	return ReadOption{budget: cmp.Or(min(o.budget, other.budget), o.budget, other.budget), scope: max(o.scope, other.scope)}
 }
 
 // WithBudget tightens the budget of every key of the read. A looser one than the path's, or than that of another

@@ -1,7 +1,6 @@
 package freshpath
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -65,7 +64,7 @@ func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, r
 	c.router.SampleRead(keys)
 	var option ReadOption
 	for _, next := range options {
-		option.budget, option.scope = cmp.Or(min(next.budget, option.budget), next.budget, option.budget), max(next.scope, option.scope)
+		option = option.mergeWith(next)
 	}
 	var state *readState
 	var replyBuffer *[]byte

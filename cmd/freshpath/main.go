@@ -35,6 +35,7 @@ type commands struct {
 	Status     statusCommand     `cmd:"" help:"Show the fleet by path, region and role, and the cause of any staleness."`
 	Explain    explainCommand    `cmd:"" help:"Show a key's route, the age that each layer added, and why it is refused or degraded."`
 	Get        getCommand        `cmd:"" help:"Read keys, with their age."`
+	Range      rangeCommand      `cmd:"" help:"Read a page of the rows with a prefix, or of a group of an ordered view."`
 	Set        setCommand        `cmd:"" help:"Write a key."`
 	Delete     deleteCommand     `cmd:"" aliases:"del" help:"Delete keys in one transaction."`
 	Import     importCommand     `cmd:"" help:"Write the rows of a CSV or JSON Lines file."`

@@ -90,3 +90,6 @@ func (r *Router) Close() {
 
 // GetRoutes returns the current routes.
 func (r *Router) GetRoutes() *RouteTable { return r.routes.Load() }
+
+// GetClusterID returns the ID of the cluster of the routes.
+func (r *Router) GetClusterID() string { return r.endpoint.GetClusterID() }

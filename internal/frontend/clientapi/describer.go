@@ -19,16 +19,21 @@ type describer struct {
 	configuration *config.Config
 	placement     *topology.Map
 	configVersion uint64
+	hasRanges     bool
 	tag           string
 	encoded       []byte
 }
 
 // encodeDescription returns the current description, or nothing if knownTag is current.
-func (d *describer) encodeDescription(settings *environment.Settings, knownTag string) ([]byte, error) {
+func (d *describer) encodeDescription(settings *environment.Settings, hasRanges bool, knownTag string) ([]byte, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.configuration != settings.Config || d.placement != settings.Topology || d.configVersion != settings.ConfigVersion {
+	if d.configuration != settings.Config || d.placement != settings.Topology || d.configVersion != settings.ConfigVersion ||
+		d.hasRanges != hasRanges {
 		description := buildDescription(settings.Config, settings.Topology)
+		for i, table := range settings.Config.Tables {
+			description.Tables[i].HasRanges, description.Tables[i].IsOrdered = hasRanges, table.IsOrdered()
+		}
 		if settings.ConfigVersion > 0 {
 			description.ConfigVersion, description.TopologyVersion = settings.ConfigVersion, settings.Topology.Version
 		}
@@ -41,6 +46,7 @@ func (d *describer) encodeDescription(settings *environment.Settings, knownTag s
 			return nil, err
 		}
 		d.configuration, d.placement, d.configVersion, d.tag = settings.Config, settings.Topology, settings.ConfigVersion, description.Tag
+		d.hasRanges = hasRanges
 	}
 	if knownTag == d.tag {
 		return nil, nil

@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
 	"github.com/betterfield/freshpath/internal/transport/freeze"
@@ -99,7 +100,8 @@ func (h *handler) serveDescribe(call wire.Call) {
 		moment = freshness.UnknownMoment
 	}
 	decoder := codec.NewDecoder(call.Payload)
-	encoded, err := h.describer.encodeDescription(settings, decoder.ReadString())
+	hasRanges := h.env.Endpoint.ClusterVersion.IsActive(version.Ranges)
+	encoded, err := h.describer.encodeDescription(settings, hasRanges, decoder.ReadString())
 	decoder.SkipFields()
 	if err = errors.Join(err, decoder.Finish()); err != nil {
 		call.Fail(err)

@@ -45,6 +45,7 @@ func init() {
 		{name: "fget", arity: -2, class: classRead, keys: oneKey, execute: executeFGet},
 		// Any cache serves any keys, so the first is enough for a cluster client to route by.
 		{name: "fmget", arity: -3, class: classRead, keys: keyPositions{2, 2, 1}, execute: executeFMGet},
+		{name: "frange", arity: -2, class: classRead, keys: oneKey, execute: executeFRange},
 		{name: "set", arity: -3, class: classWrite, keys: oneKey, parseWrite: parseSet},
 		{name: "fcommit", arity: -1, class: classWrite, parseWrite: parseFCommit},
 		{name: "mset", arity: -3, class: classWrite, keys: keyPositions{1, -1, 2}, parseWrite: parseMSet},
@@ -167,7 +168,7 @@ func (c *connection) rejectUnknownCommand(name []byte) error {
 		c.inputErr = errHTTPRequest
 		return errHTTPRequest
 	}
-	return fmt.Errorf("unknown command %.80q: the data commands are GET, MGET, EXISTS, SET, MSET, DEL, FGET, FMGET and FCOMMIT", name)
+	return fmt.Errorf("unknown command %.80q: the data commands are GET, MGET, EXISTS, SET, MSET, DEL, FGET, FMGET, FRANGE and FCOMMIT", name)
 }
 
 func newSubcommandError(arguments [][]byte) error {

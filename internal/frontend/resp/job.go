@@ -26,6 +26,7 @@ const (
 	kindWrite
 	kindFGet
 	kindFMGet
+	kindFRange
 	// The kinds from kindGet on belong to the connection's session.
 	kindGet
 	kindMGet
@@ -135,17 +136,18 @@ type batchOptions struct {
 	budget        time.Duration
 	requiresFresh bool
 	scope         lookup.Scope
+	selected      lookup.Range
 }
 
 // sessionOptions are those of GET, MGET and the like.
 var sessionOptions = batchOptions{requiresFresh: true, scope: lookup.ScopeBaseTables}
 
 func getBatchOptions(batch *lookup.Batch) batchOptions {
-	return batchOptions{budget: batch.Budget, requiresFresh: batch.RequiresFresh, scope: batch.Scope}
+	return batchOptions{budget: batch.Budget, requiresFresh: batch.RequiresFresh, scope: batch.Scope, selected: batch.Range}
 }
 
 func (o batchOptions) applyTo(batch *lookup.Batch) {
-	batch.Budget, batch.RequiresFresh, batch.Scope = o.budget, o.requiresFresh, o.scope
+	batch.Budget, batch.RequiresFresh, batch.Scope, batch.Range = o.budget, o.requiresFresh, o.scope, o.selected
 }
 
 // mergeWith returns options that serve the reads of both.

@@ -8,14 +8,17 @@ import (
 	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/paging"
 	"github.com/betterfield/freshpath/internal/security"
 )
 
 // maxBatchedKeys ends a job, so that its items stay in the processor's cache and in the pools.
 const maxBatchedKeys = 1024
 
-// readOptions are the trailing arguments of FGET and FMGET.
+// readOptions are the trailing arguments of FGET, FMGET and FRANGE.
 type readOptions struct {
+	// query is nil except in FRANGE.
+	query            *paging.Query
 	floors           service.Floors
 	includesMaxStale bool
 	hasTextIndexes   bool
@@ -77,9 +80,14 @@ func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) 
 		c.optionFloors = options.floors.Paths
 	}
 	j := c.openReadJob(len(keys), options.batchOptions)
-	added := command{kind: kind, isRESP3: c.isRESP3, isPacked: options.isPacked}
-	added.includesMaxStale, added.hasTextIndexes = options.includesMaxStale, options.hasTextIndexes
-	return j.addRead(added, c.principal, keys, &options.floors)
+	return j.addRead(options.newCommand(kind, c.isRESP3), c.principal, keys, &options.floors)
+}
+
+func (o *readOptions) newCommand(kind commandKind, isRESP3 bool) command {
+	return command{
+		kind: kind, isRESP3: isRESP3, isPacked: o.isPacked,
+		includesMaxStale: o.includesMaxStale, hasTextIndexes: o.hasTextIndexes,
+	}
 }
 
 // shedRead refuses a read without a lookup.
@@ -144,7 +152,7 @@ func (c *connection) addGets(keys [][]byte) {
 	}
 }
 
-func (o *readOptions) parseArguments(catalog *service.Catalog, arguments [][]byte) error {
+func (o *readOptions) parseArguments(catalog *service.Catalog, arguments [][]byte) (err error) {
 	for len(arguments) > 0 {
 		switch name := arguments[0]; {
 		case isKeyword(name, "AFTER") && len(arguments) >= 2:
@@ -177,7 +185,7 @@ func (o *readOptions) parseArguments(catalog *service.Catalog, arguments [][]byt
 				return err
 			}
 			arguments = arguments[2:]
-		case isKeyword(name, "SNAPSHOT"):
+		case isKeyword(name, "SNAPSHOT") && o.query == nil:
 			o.scope, arguments = lookup.ScopeBatch, arguments[1:]
 		case isKeyword(name, "TEXTINDEXES"):
 			o.hasTextIndexes, arguments = true, arguments[1:]
@@ -185,6 +193,10 @@ func (o *readOptions) parseArguments(catalog *service.Catalog, arguments [][]byt
 			o.includesMaxStale, arguments = true, arguments[1:]
 		case isKeyword(name, "PACKED"):
 			o.isPacked, arguments = true, arguments[1:]
+		case o.query != nil:
+			if arguments, err = parseRangeOption(o.query, arguments); err != nil {
+				return err
+			}
 		default:
 			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, PATHS version, FLOOR path as_of, "+
 				"WROTE table index, BUDGET ms, SNAPSHOT, TEXTINDEXES, WITHMAXSTALE or PACKED", name)

@@ -51,7 +51,7 @@ func (w *replyWriter) checkSnapshot(j *job, c *command, now clock.Time) encodeSt
 func (w *replyWriter) encodeRead(j *job, c *command, now clock.Time) encodeState {
 	output := w.output
 	start, keyCount := len(output.data), int(c.end-c.start)
-	if c.isPacked {
+	if c.isPacked && c.kind != kindFRange {
 		output.data = appendNumber(output.data, '*', uint64(keyCount+1))
 	} else if c.kind == kindMGet || c.kind == kindFMGet {
 		output.data = appendNumber(output.data, '*', uint64(keyCount))
@@ -74,7 +74,11 @@ func (w *replyWriter) encodeRead(j *job, c *command, now clock.Time) encodeState
 			}
 		}
 	} else {
-		freshCount = w.appendResults(j, c, now)
+		if c.kind == kindFRange {
+			freshCount = w.appendPage(j, c, now)
+		} else {
+			freshCount = w.appendResults(j, c, now)
+		}
 		output.labelEndOffset = len(output.data)
 	}
 	if freshCount == keyCount {
@@ -149,10 +153,7 @@ func appendSummary(data []byte, kind commandKind, items []lookup.Item) []byte {
 func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCount int) {
 	output, items := w.output, j.getItems(c)
 	data, routes := output.data, j.Routes[c.start:c.end]
-	elementCount, labels := byte('6'), output.packedLabels[:0]
-	if c.includesMaxStale {
-		elementCount++
-	}
+	labels := output.packedLabels[:0]
 	for i := range items {
 		answer, path := &items[i].Answer, &output.paths[routes[i].Path]
 		if answer.State == lookup.StateAnswered && !path.MatchesAnswer(answer) {
@@ -171,10 +172,8 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 			data = appendBulk(append(data, "*6\r\n$7\r\nrefused\r\n"...), []byte(describeRefusal(answer, path.Age)))
 			data = append(data, ":0\r\n:0\r\n:0\r\n:0\r\n"...)
 			continue
-		case path.Status == freshness.StatusDegraded:
-			data = append(append(data, '*', elementCount), "\r\n$8\r\ndegraded\r\n"...)
 		default:
-			data = append(append(data, '*', elementCount), "\r\n$5\r\nfresh\r\n"...)
+			data = appendResultStart(data, c, path.Status)
 		}
 		if freshCount == i && path.Status == freshness.StatusFresh {
 			path.keyCounts[freshness.StatusFresh]++
@@ -191,14 +190,8 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 		if c.isPacked {
 			continue
 		}
-		if len(path.stamp) == 0 || path.asOf != answer.AsOf {
-			path.encodeStamp(answer.AsOf)
-		}
-		data = append(appendNumber(data, selectIndexMarker(uint64(answer.Version), c.hasTextIndexes), uint64(answer.Version)), path.stamp...)
-		data[len(data)-len(path.stamp)] = selectIndexMarker(uint64(answer.AsOf), c.hasTextIndexes)
-		if c.includesMaxStale {
-			data = appendNumber(data, ':', uint64(answer.Limits.MaxStale.Milliseconds()))
-		}
+		data = appendNumber(data, selectIndexMarker(uint64(answer.Version), c.hasTextIndexes), uint64(answer.Version))
+		data = path.appendStamp(data, c, answer)
 	}
 	if c.isPacked {
 		data = appendBulk(data, labels)
@@ -207,6 +200,31 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 		output.packedLabels = labels
 	}
 	return freshCount
+}
+
+// appendResultStart appends the header and the status of a result that is not refused.
+func appendResultStart(data []byte, c *command, status freshness.Status) []byte {
+	elementCount := byte('6')
+	if c.includesMaxStale {
+		elementCount++
+	}
+	if status == freshness.StatusDegraded {
+		return append(append(data, '*', elementCount), "\r\n$8\r\ndegraded\r\n"...)
+	}
+	return append(append(data, '*', elementCount), "\r\n$5\r\nfresh\r\n"...)
+}
+
+// appendStamp appends the elements of a result from its as-of on.
+func (p *pathOutput) appendStamp(data []byte, c *command, answer *lookup.Answer) []byte {
+	if len(p.stamp) == 0 || p.asOf != answer.AsOf {
+		p.encodeStamp(answer.AsOf)
+	}
+	data = append(data, p.stamp...)
+	data[len(data)-len(p.stamp)] = selectIndexMarker(uint64(answer.AsOf), c.hasTextIndexes)
+	if c.includesMaxStale {
+		data = appendNumber(data, ':', uint64(answer.Limits.MaxStale.Milliseconds()))
+	}
+	return data
 }
 
 // describeRefusal returns the reason of a refusal, whose first word is its lookup.Code.

@@ -16,7 +16,7 @@ func (c *connection) listTrackedKeys(spec *commandSpec, arguments [][]byte) (key
 
 // listReadKeys includes the options of FMGET, which invalidate nothing.
 func (s *commandSpec) listReadKeys(arguments [][]byte) [][]byte {
-	if s.name == "fget" {
+	if s.name == "fget" || s.name == "frange" {
 		return arguments[1:2]
 	}
 	return arguments[s.keys.first:]

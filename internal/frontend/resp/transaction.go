@@ -120,6 +120,8 @@ func (t *transaction) queueCommand(spec *commandSpec, arguments [][]byte) error 
 			return err
 		}
 		return t.mergeWrite(w)
+	case spec.name == "frange":
+		return errors.New("FRANGE is not allowed inside MULTI: a page is a snapshot of its own")
 	case spec.class == classRead && t.merged == nil:
 		read := queuedRead{spec: spec}
 		for _, argument := range arguments {

@@ -23,6 +23,8 @@ type Read struct {
 	Routes []Route
 	// StartedAt is a clock reading from after the resident keys were looked up.
 	StartedAt clock.Time
+	// prefixes holds the keys of the items of AddPage.
+	prefixes []byte
 }
 
 // BeginRead gives an empty read the current Catalog, the delivery reserve and the budget for reply memory.
@@ -34,7 +36,7 @@ func (s *Service) BeginRead(read *Read) {
 // Reset empties r and releases its values.
 func (r *Read) Reset() {
 	r.Batch.Reset()
-	r.Routes = r.Routes[:0]
+	r.Routes, r.prefixes = r.Routes[:0], r.prefixes[:0]
 }
 
 // ConvertBudget returns the lookup.RequestHeader.Budget for a positive number of milliseconds. It saturates.

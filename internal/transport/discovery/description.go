@@ -39,6 +39,9 @@ type Table struct {
 	// DefinitionID goes with each key, so that no cache answers under another definition or path.
 	DefinitionID lookup.DefinitionID `json:"definition_id"`
 	ShedRank     lookup.ShedRank     `json:"shed_rank,omitempty"`
+	// HasRanges says that every node can read ranges, and IsOrdered that the table is a view with order_by.
+	HasRanges bool `json:"has_ranges,omitempty"`
+	IsOrdered bool `json:"is_ordered,omitempty"`
 	// AffectedPaths are the paths whose floors a write to the table raises.
 	AffectedPaths []string `json:"affected_paths"`
 }
