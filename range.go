@@ -35,7 +35,9 @@ type Page struct {
 }
 
 // RangeOption changes one GetRange. A ReadOption is one too.
-type RangeOption interface{ applyToRange(rangeOptions) rangeOptions }
+type RangeOption interface {
+	applyToRange(rangeOptions) rangeOptions
+}
 
 type rangeOptions struct {
 	paging.Query

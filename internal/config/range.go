@@ -12,10 +12,9 @@ func (t *Table) IsOrdered() bool { return t.View != nil && t.View.IsOrdered() }
 // CheckPrefix returns an error that wraps ErrInvalidKey unless the stored keys of t with prefix can be read as a range.
 func (t *Table) CheckPrefix(prefix []byte) error {
 	switch {
-	case t.View != nil && t.View.IsComputedOnRead() && t.View.Refusal == "":
-		return fmt.Errorf("%w: view=%s has no ranges, because caches compute each row when it is read; "+
-			"read a range of table=%s and then those keys, or define a view with order_by",
-			ErrInvalidKey, t.Name, t.View.FromTable)
+	case t.View != nil && !t.View.IsOrdered():
+		return fmt.Errorf("%w: view=%s has no order_by, so its rows are read by key; "+
+			"read a range of a base table, or of a view with order_by", ErrInvalidKey, t.Name)
 	case keyspace.GetPartitionPrefix(prefix) == nil:
 		return fmt.Errorf("%w: prefix=%.80q lacks a whole hash tag, as in \"%s:{tag}:\"", ErrInvalidKey, prefix, t.Name)
 	}

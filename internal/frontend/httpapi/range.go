@@ -16,8 +16,12 @@ import (
 )
 
 func (a *api) serveRange(c *connection, prefix, rawQuery []byte) error {
-	if a.shedRead(c, [][]byte{prefix}) {
-		return nil
+	if !c.request.Header.IsGet() && !c.isHead {
+		return c.rejectMethod("GET, HEAD")
+	}
+	prefix, err := unescapeKey(prefix)
+	if err != nil || a.shedRead(c, [][]byte{prefix}) {
+		return err
 	}
 	read := a.newBatchRead()
 	defer read.release()

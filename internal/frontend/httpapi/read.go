@@ -31,26 +31,17 @@ func (a *api) serveGet(c *connection, key, query []byte) error {
 	read := a.newBatchRead()
 	defer read.release()
 	batch := &read.Batch
+	if err := read.parseKeyParameters(string(query)); err != nil {
+		return err
+	}
 	if err := read.AddKeys(c.principal, [][]byte{key}, &read.floors); err != nil {
 		return err
 	}
-	if err := parseReadParameters(string(query), batch); err != nil {
+	expiresAt, err := a.answerSingleKey(c, read)
+	if err != nil {
 		return err
 	}
-	now := a.answerKeys(c, &read.Read)
-
-	answer, label, labeler := &batch.Items[0].Answer, &read.label.Label, service.NewLabeler()
-	labeler.UpdateLabel(label, &read.Read, answer, now)
-	if answer.State != lookup.StateInvalid {
-		var counts service.KeyCounts
-		counts[label.Status]++
-		a.keyCounters.PublishCounts(read.Catalog, read.Routes[0].Path, &counts)
-		c.addHeader(headerStatus, label.Status.String())
-	}
-	if label.Status == freshness.StatusRefused {
-		a.service.CountRefusal(&read.Read, 0, lookup.CodeBudgetExceeded)
-		return read.DescribeFailure(0, label.Age)
-	}
+	answer, label := &batch.Items[0].Answer, &read.label.Label
 	// A changed definition can give a view row another value at the same version, so it has no validator.
 	isTagged := answer.Found && !read.Routes[0].IsView
 	c.addMetadata(answer, label)
@@ -72,17 +63,36 @@ func (a *api) serveGet(c *connection, key, query []byte) error {
 	}
 	switch {
 	case !answer.Found:
-		c.writeExpiringReply(http.StatusNotFound, nil, labeler.ExpiresAt)
+		c.writeExpiringReply(http.StatusNotFound, nil, expiresAt)
 	case isTagged && hasLifetime && hasEntityTag(c.getHeader("If-None-Match"), entityTag):
-		c.writeExpiringReply(http.StatusNotModified, nil, labeler.ExpiresAt)
+		c.writeExpiringReply(http.StatusNotModified, nil, expiresAt)
 	default:
 		c.addContentType("application/octet-stream")
-		c.writeExpiringReply(http.StatusOK, answer.Value, labeler.ExpiresAt)
+		c.writeExpiringReply(http.StatusOK, answer.Value, expiresAt)
 	}
 	return nil
 }
 
-func parseReadParameters(rawQuery string, batch *lookup.Batch) error {
+// answerSingleKey sets read.label and the status header for the only item of read. It returns the expiry of its reply,
+// or its refusal.
+func (a *api) answerSingleKey(c *connection, read *batchRead) (expiresAt clock.Time, _ error) {
+	now := a.answerKeys(c, &read.Read)
+	answer, label, labeler := &read.Batch.Items[0].Answer, &read.label.Label, service.NewLabeler()
+	labeler.UpdateLabel(label, &read.Read, answer, now)
+	if answer.State != lookup.StateInvalid {
+		var counts service.KeyCounts
+		counts[label.Status]++
+		a.keyCounters.PublishCounts(read.Catalog, read.Routes[0].Path, &counts)
+		c.addHeader(headerStatus, label.Status.String())
+	}
+	if label.Status == freshness.StatusRefused {
+		a.service.CountRefusal(&read.Read, 0, lookup.CodeBudgetExceeded)
+		return 0, read.DescribeFailure(0, label.Age)
+	}
+	return labeler.ExpiresAt, nil
+}
+
+func (b *batchRead) parseKeyParameters(rawQuery string) error {
 	if rawQuery == "" {
 		return nil
 	}
@@ -91,21 +101,27 @@ func parseReadParameters(rawQuery string, batch *lookup.Batch) error {
 		return fmt.Errorf("invalid query: %w", err)
 	}
 	for name, values := range parameters {
-		value, err := strconv.ParseUint(values[0], 10, 63)
-		switch {
-		case name != "after" && name != "budget_ms":
-			return fmt.Errorf("unknown parameter %.40q: expected after or budget_ms; write a ? in a key as %%3F", name)
-		case err != nil || len(values) > 1:
-			return fmt.Errorf("%s=%.40q: expected one integer from 0 to %d", name, strings.Join(values, ","), math.MaxInt64)
-		case name == "after":
-			batch.Items[0].Floor = freshness.CommitIndex(value)
-		default:
-			if batch.Budget, err = convertBudget(value); err != nil {
-				return err
-			}
+		if err := b.parseReadParameter(name, values, "after or budget_ms"); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// parseReadParameter takes after and budget_ms. expectedNames lists the parameters of the request.
+func (b *batchRead) parseReadParameter(name string, values []string, expectedNames string) error {
+	value, err := strconv.ParseUint(values[0], 10, 63)
+	switch {
+	case name != "after" && name != "budget_ms":
+		return fmt.Errorf("unknown parameter %.40q: expected %s; write a ? in a key as %%3F", name, expectedNames)
+	case err != nil || len(values) > 1:
+		return fmt.Errorf("%s=%.40q: expected one integer from 0 to %d", name, strings.Join(values, ","), math.MaxInt64)
+	case name == "after":
+		b.floors.After = freshness.CommitIndex(value)
+	default:
+		b.Batch.Budget, err = convertBudget(value)
+	}
+	return err
 }
 
 func convertBudget(milliseconds uint64) (time.Duration, error) {

@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	keysPrefix  = "/v1/keys/"
-	readRoute   = "/v1/read"
-	commitRoute = "/v1/commit"
+	keysPrefix   = "/v1/keys/"
+	rangesPrefix = "/v1/ranges/"
+	readRoute    = "/v1/read"
+	commitRoute  = "/v1/commit"
 )
 
 // StartingReason is the text of every refusal before the node's role runs.
@@ -38,11 +39,12 @@ func (c *connection) serveRequest() error {
 	}
 	path, query, hasQuery := bytes.Cut(target, []byte("?"))
 	key, isKeyRoute := bytes.CutPrefix(path, []byte(keysPrefix))
-	if !isKeyRoute && string(path) != readRoute && string(path) != commitRoute {
+	prefix, isRangeRoute := bytes.CutPrefix(path, []byte(rangesPrefix))
+	if !isKeyRoute && !isRangeRoute && string(path) != readRoute && string(path) != commitRoute {
 		return c.serveOtherRoute(string(target))
 	}
 	header := &c.request.Header
-	isGet := isKeyRoute && (header.IsGet() || c.isHead)
+	isGet := (isKeyRoute || isRangeRoute) && (header.IsGet() || c.isHead)
 	isRead := isGet || string(path) == readRoute
 	a := c.server.keyRoutes.Load()
 	if a == nil {
@@ -58,6 +60,8 @@ func (c *connection) serveRequest() error {
 		return service.NewRefusal(lookup.CodeUnavailable, StartingReason)
 	case a == nil:
 		return newUnavailableError(StartingReason)
+	case isRangeRoute:
+		return a.serveRange(c, prefix, query)
 	case hasQuery && !isGet:
 		// A misplaced floor or condition must not be ignored.
 		return fmt.Errorf("query=%.80q: this request takes no parameters; write a ? in a key as %%3F", query)
@@ -72,13 +76,21 @@ func (c *connection) serveRequest() error {
 	}
 }
 
+func unescapeKey(key []byte) ([]byte, error) {
+	if bytes.IndexByte(key, '%') < 0 {
+		return key, nil
+	}
+	decoded, err := url.PathUnescape(string(key))
+	if err != nil {
+		return nil, fmt.Errorf("key=%.80q: %w", key, err)
+	}
+	return []byte(decoded), nil
+}
+
 func (a *api) serveKey(c *connection, key, query []byte) error {
-	if bytes.IndexByte(key, '%') >= 0 {
-		decoded, err := url.PathUnescape(string(key))
-		if err != nil {
-			return fmt.Errorf("key=%.80q: %w", key, err)
-		}
-		key = []byte(decoded)
+	key, err := unescapeKey(key)
+	if err != nil {
+		return err
 	}
 	switch string(c.request.Header.Method()) {
 	case http.MethodGet, http.MethodHead:

@@ -80,29 +80,42 @@ func (w *replyWriter) appendPage(j *job, c *command, now clock.Time) (freshCount
 		path.stamp = path.stamp[:0]
 	}
 	if item.State != lookup.StateAnswered || path.Status == freshness.StatusRefused {
-		data := appendBulk(append(output.data, "*6\r\n$7\r\nrefused\r\n"...), []byte(describeRefusal(&item.Answer, path.Age)))
-		output.data = append(appendNull(data, c.isRESP3), ":0\r\n:0\r\n:0\r\n"...)
+		output.data = appendRefusedPage(output.data, c, []byte(describeRefusal(&item.Answer, path.Age)))
 		return 0
 	}
-	data := appendResultStart(output.data, c, path.Status)
-	table, page := w.server.service.DescribePage(&j.Read, int(c.start)), lookup.Page(item.Value)
-	keyPrefix := table.AppendKeyPrefix(make([]byte, 0, stackPrefixBytes), item.Key)
-	var lastSuffix []byte
+	table, selected := w.server.service.DescribePage(&j.Read, int(c.start)), &j.Batch.Range
+	page, keyPrefix := lookup.Page(item.Value), table.AppendKeyPrefix(make([]byte, 0, stackPrefixBytes), item.Key)
+	data, cursor := output.data, make([]byte, 0, stackPrefixBytes)
 	if c.isPacked {
-		data, lastSuffix = appendPackedRows(data, keyPrefix, page)
+		rowCount, rowBytes, lastSuffix := page.MeasureRows()
+		if page.HasMore() {
+			cursor = table.AppendCursor(cursor, item.Key, selected.IsReverse, lastSuffix, item.AsOf)
+		}
+		data = appendPackedPage(data, keyPrefix, page, rowCount, rowBytes, cursor)
+		data = appendBulk(data, appendPackedLabel(make([]byte, 0, packedLabelBytes), &item.Answer, path))
 	} else {
-		data, lastSuffix = appendRows(data, keyPrefix, page, j.Batch.Range.Limit, c.hasTextIndexes)
+		var lastSuffix []byte
+		data = appendResultStart(data, c, path.Status)
+		if data, lastSuffix = appendRows(data, keyPrefix, page, selected.Limit, c.hasTextIndexes); page.HasMore() {
+			data = appendBulk(data, table.AppendCursor(cursor, item.Key, selected.IsReverse, lastSuffix, item.AsOf))
+		} else {
+			data = appendNull(data, c.isRESP3)
+		}
+		data = path.appendStamp(data, c, &item.Answer)
 	}
-	if page.HasMore() {
-		data = appendBulk(data, table.AppendCursor(keyPrefix[:0], item.Key, j.Batch.Range.IsReverse, lastSuffix, item.AsOf))
-	} else {
-		data = appendNull(data, c.isRESP3)
-	}
-	if output.data = path.appendStamp(data, c, &item.Answer); path.Status != freshness.StatusFresh {
+	if output.data = data; path.Status != freshness.StatusFresh {
 		return 0
 	}
 	path.keyCounts[freshness.StatusFresh]++
 	return 1
+}
+
+func appendRefusedPage(data []byte, c *command, reason []byte) []byte {
+	if c.isPacked {
+		return appendBulk(appendBulk(data, reason), appendRefusedLabel(nil))
+	}
+	data = appendBulk(append(data, "*6\r\n$7\r\nrefused\r\n"...), reason)
+	return append(appendNull(data, c.isRESP3), ":0\r\n:0\r\n:0\r\n"...)
 }
 
 // appendRows writes the header for limit rows, which most pages have, and corrects it afterwards.
@@ -123,13 +136,10 @@ func appendRows(data, keyPrefix []byte, page lookup.Page, limit int, hasTextInde
 	return data, lastSuffix
 }
 
-// appendPackedRows appends one string: the number of rows in four bytes, packedRowBytes for each row, and then each key
-// and value. The integers are little-endian.
-func appendPackedRows(data, keyPrefix []byte, page lookup.Page) (_, lastSuffix []byte) {
-	rowCount, byteCount := 0, 4
-	for row := range page.IterateRows {
-		rowCount, byteCount = rowCount+1, byteCount+packedRowBytes+len(keyPrefix)+len(row.Suffix)+len(row.Value)
-	}
+// appendPackedPage appends the value of the option PACKED: the number of rows in four bytes, packedRowBytes for each
+// row, each key and value, and the cursor. The integers are little-endian.
+func appendPackedPage(data, keyPrefix []byte, page lookup.Page, rowCount, rowBytes int, cursor []byte) []byte {
+	byteCount := 4 + rowCount*(packedRowBytes+len(keyPrefix)) + rowBytes + len(cursor)
 	data = slices.Grow(appendNumber(data, '$', uint64(byteCount)), byteCount)
 	data = binary.LittleEndian.AppendUint32(data, uint32(rowCount))
 	headers := data[len(data):]
@@ -138,7 +148,7 @@ func appendPackedRows(data, keyPrefix []byte, page lookup.Page) (_, lastSuffix [
 		headers = binary.LittleEndian.AppendUint32(headers, uint32(len(keyPrefix)+len(row.Suffix)))
 		headers = binary.LittleEndian.AppendUint32(headers, uint32(len(row.Value)))
 		headers = binary.LittleEndian.AppendUint64(headers, uint64(row.Version))
-		data, lastSuffix = append(append(append(data, keyPrefix...), row.Suffix...), row.Value...), row.Suffix
+		data = append(append(append(data, keyPrefix...), row.Suffix...), row.Value...)
 	}
-	return append(data, "\r\n"...), lastSuffix
+	return append(append(data, cursor...), "\r\n"...)
 }

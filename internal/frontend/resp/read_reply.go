@@ -51,7 +51,7 @@ func (w *replyWriter) checkSnapshot(j *job, c *command, now clock.Time) encodeSt
 func (w *replyWriter) encodeRead(j *job, c *command, now clock.Time) encodeState {
 	output := w.output
 	start, keyCount := len(output.data), int(c.end-c.start)
-	if c.isPacked && c.kind != kindFRange {
+	if c.isPacked {
 		output.data = appendNumber(output.data, '*', uint64(keyCount+1))
 	} else if c.kind == kindMGet || c.kind == kindFMGet {
 		output.data = appendNumber(output.data, '*', uint64(keyCount))

@@ -41,6 +41,14 @@ func (p Page) IterateRows(yield func(PageRow) bool) {
 	}
 }
 
+// MeasureRows returns the number of rows, the bytes of their suffixes and values, and the last suffix.
+func (p Page) MeasureRows() (rowCount, byteCount int, lastSuffix []byte) {
+	for row := range p.IterateRows {
+		rowCount, byteCount, lastSuffix = rowCount+1, byteCount+len(row.Suffix)+len(row.Value), row.Suffix
+	}
+	return rowCount, byteCount, lastSuffix
+}
+
 // PageBuilder encodes the first rows of a range, up to its limits.
 type PageBuilder struct {
 	page            Page

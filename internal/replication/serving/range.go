@@ -2,6 +2,7 @@ package serving
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -31,7 +32,9 @@ func (g *keyGroup) readPages(batch *lookup.Batch, progress *freshness.Progress) 
 			continue
 		}
 		page, asOf, err := g.scanPage(ordered, item, &batch.Range)
-		switch {
+		switch _, hasFailed := errors.AsType[lookup.RowFailureError](err); {
+		case hasFailed:
+			item.RefuseWithCode(lookup.CodeRowFailed, err.Error())
 		case err != nil:
 			item.Refuse(err.Error())
 		case asOf < item.Floor:

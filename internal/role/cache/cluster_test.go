@@ -49,8 +49,9 @@ paths:
   label: {from: "price:<id>", join: {unit: "stock:unit"}, key: "label:<id>", select: {price: row, unit: unit}}
   card:  {from: "price:<id>", join: {stock: "stock:<id>"}, key: "card:<id>", select: {price: row, price_version: row_version, stock: stock}}
 `
-	withoutBypass = "escalation: {max_bypass_bandwidth: 0}\n"
-	tickInterval  = 5 * time.Millisecond
+	withoutBypass   = "escalation: {max_bypass_bandwidth: 0}\n"
+	withOrderedCopy = "# The view copy has order_by.\n"
+	tickInterval    = 5 * time.Millisecond
 )
 
 // modelRow is a write. An empty value is a delete.
@@ -360,7 +361,11 @@ type testCluster struct {
 }
 
 func parseConfig(t testing.TB, settings string) *config.Config {
-	configuration, err := config.Parse("test.yaml", []byte(testPaths+settings+testViews))
+	views := testViews
+	if strings.Contains(settings, withOrderedCopy) {
+		views = strings.Replace(views, "top: {limit: 1}", "order_by: [{by: id}]", 1)
+	}
+	configuration, err := config.Parse("test.yaml", []byte(testPaths+settings+views))
 	require.NoError(t, err)
 	if configuration.Postgres == nil {
 		return configuration

@@ -52,7 +52,7 @@ func (s *tableState) planAction(current *layout, observed readConditions, cause 
 // may see. A view's rows are computed from their inputs instead, to which the policy then applies.
 func (s *tableState) mayEscalate(hasLabeledAnswer bool) bool {
 	if view := s.route.dataset.view; view != nil {
-		return view.CanEscalate && !s.isRange
+		return view.CanEscalate
 	}
 	policy := s.route.Path.Policy
 	return policy.MayEscalate() && (policy != freshness.PolicyDegrade || !hasLabeledAnswer)

@@ -58,7 +58,7 @@ func (r *readState) readPage(item *lookup.Item) (isComplete bool) {
 		return true
 	}
 	if state.route.isComputed {
-		// CheckPrefix has passed only a view whose definition is refused.
+		// An ordered view is computed only to refuse its definition.
 		return state.route.applyViewRefusal(item)
 	}
 	rows := state.route.dataset.rows

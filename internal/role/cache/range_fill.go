@@ -68,10 +68,7 @@ func (t *tableRead) fetchParts(task *keyTask) {
 // selectNextPart returns the range that follows part. Its limits grow, so that many deletes need few fills.
 func selectNextPart(part pagePart) lookup.Range {
 	next := part.selected
-	var last []byte
-	for row := range lookup.Page(part.Value).IterateRows {
-		last = row.Suffix
-	}
+	_, _, last := lookup.Page(part.Value).MeasureRows()
 	next.Start, next.HasStart, next.Limit = string(last), true, min(2*next.Limit, keyspace.MaxBatchKeys)
 	if len(part.Value) >= next.MaxBytes {
 		next.MaxBytes = lookup.MaxPageBytes

@@ -115,7 +115,7 @@ func (c *testCluster) writeRange(prefix string, start, end int, value string) fr
 
 func TestHotPagesNeedNoFill(t *testing.T) {
 	for _, prefix := range []string{"order:{u1}:", "copy:{u1}:"} {
-		runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		runWithCluster(t, withOrderedCopy, 1, func(t *testing.T, c *testCluster) {
 			countFills := func() int64 {
 				return c.countReplicaReads() + c.builders[0].readKeyCount.Load() + c.builders[1].readKeyCount.Load()
 			}
@@ -172,7 +172,7 @@ func TestPageOfLargeRowsEndsAtItsByteLimit(t *testing.T) {
 }
 
 func TestPolicyAppliesToPages(t *testing.T) {
-	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+	runWithCluster(t, withoutBypass+withOrderedCopy, 1, func(t *testing.T, c *testCluster) {
 		c.model.commitWrite("order:{u1}:1", "1", "stock:{u1}:1", "1", "strict:{u1}:1", "1")
 		time.Sleep(time.Second)
 		setLag(slices.Concat(c.replicas, c.builders, []*fakeUpstream{c.sourceLog}), time.Minute)
@@ -182,7 +182,7 @@ func TestPolicyAppliesToPages(t *testing.T) {
 		require.Len(t, c.requireFreshPage("order:{u1}:", selected, 0).suffixes, 2)
 		require.EqualValues(t, selected.Limit, c.source.keyCount.Load())
 		require.Equal(t, freshness.StatusDegraded, c.readPage(0, "stock:{u1}:", selected, 0).status)
-		for _, prefix := range []string{"strict:{u1}:", "label:{u1}:"} {
+		for _, prefix := range []string{"strict:{u1}:", "copy:{u1}:"} {
 			require.Equal(t, lookup.CodeBudgetExceeded, c.readPage(0, prefix, selected, 0).Code, prefix)
 		}
 	})
@@ -191,7 +191,7 @@ func TestPolicyAppliesToPages(t *testing.T) {
 func TestInvalidRangeNamesItsCause(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
 		for prefix, expected := range map[string]string{
-			"order:": "hash tag", "order:{u1": "hash tag", "card:{s1}:": "caches compute", "none:{a}": "table",
+			"order:": "hash tag", "order:{u1": "hash tag", "card:{s1}:": "order_by", "none:{a}": "table",
 		} {
 			actual := c.readPage(0, prefix, lookup.Range{Limit: 1}, 0)
 			require.Equal(t, lookup.StateInvalid, actual.State, prefix)
@@ -207,7 +207,7 @@ func TestPagesMatchModelUnderFaults(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				settings := []string{withoutBypass, ""}[seed%2] + "cache: {max_memory: " + []string{"64KiB", "4MiB"}[seed/2%2] + "}\n"
-				c := startCluster(t, settings, keyspace.AllSlots.GetPart(0, 2), keyspace.AllSlots.GetPart(1, 2))
+				c := startCluster(t, settings+withOrderedCopy, keyspace.AllSlots.GetPart(0, 2), keyspace.AllSlots.GetPart(1, 2))
 				run := &faultRun{testCluster: c, deadline: time.Now().Add(10 * time.Second)}
 				var workers sync.WaitGroup
 				for i, work := range []func(*rand.Rand){run.injectFaults, run.moveRows, run.readPages, run.readPages} {

@@ -9,6 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/rowcache/partition"
 	"github.com/betterfield/freshpath/internal/stream"
 )
 
@@ -33,6 +34,11 @@ func (r reader) ReadResident(batch *lookup.Batch) bool {
 // ReadPending implements lookup.Reader.
 func (r reader) ReadPending(ctx context.Context, batch *lookup.Batch) {
 	r.bindDefinition(batch.Definition).ReadPending(ctx, batch)
+}
+
+// ReadPartition implements serving.PartitionReader.
+func (r reader) ReadPartition(request partition.Request) (*partition.Transfer, error) {
+	return r.bindDefinition(request.Definition).ReadPartition(request)
 }
 
 // findDataset fails unless the view called name is built from the definition with this fingerprint.
