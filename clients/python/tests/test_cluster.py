@@ -105,6 +105,17 @@ class StandaloneTest(unittest.TestCase):
         with self.assertRaisesRegex(redis.RedisError, "(?i)hset"):
             self.redis.hset(self.price, "field", "value")
 
+    def test_pages_follow_the_session_and_their_cursor(self) -> None:
+        prefix = f"order:{{{self.id()}}}:"
+        index = self.session.commit(sets={f"{prefix}{number}": str(number) for number in range(3)})
+        first = retry_while_stale(lambda: self.session.get_range(prefix, limit=2, reverse=True))
+        self.assertEqual(first.rows, [(f"{prefix}2", b"2", index), (f"{prefix}1", b"1", index)])
+        other = self.client.create_session()
+        last = retry_while_stale(lambda: other.get_range(prefix, cursor=first.next_cursor, reverse=True))
+        self.assertEqual(([row.value for row in last.rows], last.next_cursor), ([b"0"], None))
+        with self.assertRaisesRegex(freshpath.InvalidError, "invalid cursor"):
+            other.get_range(prefix, cursor=first.next_cursor)
+
     def test_overlapping_responses_keep_every_floor(self) -> None:
         jar: dict[str, str] = {"freshpath_session.0": "3.altered", "other": "kept"}
         sessions = [self.client.resume_cookies(jar, secrets=secrets) for secrets in (["a", "b"], ["b", "a"])]

@@ -91,6 +91,26 @@ class VectorTest(unittest.TestCase):
                     actual = {"status": status, "age_ms": result.age_ms, "ttl_ms": result.ttl_ms}
                     self.assertEqual(actual, vector["expected"])
 
+    def test_pages(self) -> None:
+        for vector in VECTORS["pages"]:
+            with self.subTest(vector["name"]):
+                redis_client = create_redis_mock()
+                session = freshpath.Client(redis_client).create_session()
+                label = struct.pack("<c5Q", b"f", 1, 2**53 + 1, 0, 60_000, 0)
+                redis_client.execute_command.return_value = [bytes.fromhex(vector["packed"]), label]
+                page = session.get_range(vector["prefix"])
+                expected = [(row["key"], row["value"].encode(), int(row["version"])) for row in vector["rows"]]
+                self.assertEqual((page.rows, page.next_cursor), (expected, vector["next_cursor"]))
+                self.assertEqual((page.as_of, session.get_floor("order_status")), (2**53 + 1, 2**53 + 1))
+
+    def test_shed_page_is_refused(self) -> None:
+        redis_client = create_redis_mock()
+        session = freshpath.Client(redis_client).create_session()
+        redis_client.execute_command.return_value = [b"refused", b"overloaded", None, 0, 0, 0]
+        with self.assertRaises(freshpath.StaleError) as raised:
+            session.get_range("order:{a}")
+        self.assertEqual(raised.exception.code, "overloaded")
+
     def test_shed_read_refuses_each_key(self) -> None:
         redis_client = create_redis_mock()
         session = freshpath.Client(redis_client).create_session()

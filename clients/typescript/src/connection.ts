@@ -93,14 +93,15 @@ export function waitWithTimeout<Value>(
   });
 }
 
-/** FMGET with the slot of its first key. A Cluster does not know the command, and would pick a random cache. */
+/** A read with the slot of its first key. A Cluster does not know the command, and would pick a random cache. */
 class ReadCommand extends Command {
   constructor(
+    name: string,
     private readonly firstKey: string,
     commandArguments: string[],
   ) {
     // Strings need none of the constructor's conversions.
-    super("FMGET", [], { replyEncoding: null });
+    super(name, [], { replyEncoding: null });
     this.args = commandArguments;
   }
 
@@ -136,9 +137,9 @@ export class Connection {
     return node.callBuffer(name, commandArguments).catch(throwTranslatedError);
   }
 
-  /** Sends FMGET to the owner of firstKey. Its errors need translateError. */
-  callRead(firstKey: string, commandArguments: string[]): Promise<unknown> {
-    return this.redis.sendCommand(new ReadCommand(firstKey, commandArguments)) as Promise<unknown>;
+  /** Sends a read to the owner of firstKey. Its errors need translateError. */
+  callRead(name: string, firstKey: string, commandArguments: string[]): Promise<unknown> {
+    return this.redis.sendCommand(new ReadCommand(name, firstKey, commandArguments)) as Promise<unknown>;
   }
 
   /** Returns the table of each key, if loadDescription would return description and every key is valid. */

@@ -1,4 +1,4 @@
-// The reply to FMGET PACKED, and the last check of its ages.
+// The reply to FMGET PACKED and FRANGE PACKED, and the last check of its ages.
 
 import { StaleError, type RefusalCode } from "./errors.js";
 import type { CommitIndex } from "./indexes.js";
@@ -27,7 +27,7 @@ function readNumber(labels: DataView, offset: number): number {
   return high === 0 ? low : high * 2 ** 32 + low;
 }
 
-function readIndex(labels: DataView, offset: number): CommitIndex {
+export function readIndex(labels: DataView, offset: number): CommitIndex {
   const index = readNumber(labels, offset);
   return index <= Number.MAX_SAFE_INTEGER ? index : (labels.getBigUint64(offset, true) as unknown as CommitIndex);
 }
@@ -38,7 +38,7 @@ function createRefusal(key: string, reason: string): StaleError {
 
 /** Returns the labels of reply, or undefined if the read was shed. */
 export function findLabels(keys: readonly string[], reply: ReadReply): DataView | undefined {
-  const labels = reply[keys.length] as Buffer | undefined;
+  const labels = reply.length === keys.length + 1 ? (reply[keys.length] as Buffer) : undefined;
   return labels && new DataView(labels.buffer, labels.byteOffset, labels.length);
 }
 
@@ -48,7 +48,9 @@ export function readAsOf(labels: DataView, keyIndex: number): CommitIndex {
 }
 
 export function listShedResults(keys: readonly string[], reply: ReadReply): StaleError[] {
-  return keys.map((key, i) => createRefusal(key, String(reply[i]?.[1])));
+  // The reply for a page is one refused result.
+  const results = reply.length === keys.length ? reply : [reply];
+  return keys.map((key, i) => createRefusal(key, String(results[i]?.[1])));
 }
 
 export function checkAge(

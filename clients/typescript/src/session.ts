@@ -5,6 +5,7 @@ import type { CookieCodec } from "./cookies.js";
 import { ConflictError, ForeignSessionError, InvalidError, StaleError } from "./errors.js";
 import { allPaths, followDescription, pathWritePrefix, raiseFloor, writeFloorPrefix } from "./floors.js";
 import { exportIndex, findHighestIndex, indexLimit, parseIndex, type CommitIndex } from "./indexes.js";
+import { decodePage, type Page } from "./pages.js";
 import { checkAge, findLabels, listShedResults, readAsOf, type ReadReply, type Result } from "./results.js";
 import { encodeToken, type SessionState } from "./token.js";
 
@@ -16,6 +17,14 @@ export interface ReadOptions {
   budgetMs?: number;
   /** Gives all keys one asOf. Without it, the keys of each table have one. */
   snapshot?: boolean;
+}
+
+export interface RangeOptions extends Pick<ReadOptions, "budgetMs"> {
+  /** The most rows of the page, from 1 to 1,000. The default is 100. */
+  limit?: number;
+  /** The nextCursor of the previous page. */
+  cursor?: string | null;
+  reverse?: boolean;
 }
 
 export interface Transaction {
@@ -86,18 +95,42 @@ export class Session {
   /** Returns a Result, or the refusal, for each key in order. */
   async getMany(keys: readonly string[], { budgetMs, snapshot }: ReadOptions = {}): Promise<(Result | StaleError)[]> {
     if (keys.length === 0) return [];
+    const commandArguments = [String(keys.length), ...keys];
+    if (snapshot) commandArguments.push("SNAPSHOT");
+    return await this.#callRead("FMGET", commandArguments, keys, budgetMs);
+  }
+
+  /**
+   * Reads a page of the rows whose keys start with prefix, in byte order, or rejects with StaleError.
+   * prefix must include a whole hash tag, or be the key of a group of a view with order_by.
+   */
+  async getRange(prefix: string, { limit, cursor, reverse, budgetMs }: RangeOptions = {}): Promise<Page> {
+    const commandArguments = [prefix];
+    if (limit !== undefined) commandArguments.push("LIMIT", String(limit));
+    if (cursor) commandArguments.push("CURSOR", cursor);
+    if (reverse) commandArguments.push("REVERSE");
+    const [result] = await this.#callRead("FRANGE", commandArguments, [prefix], budgetMs);
+    if (result instanceof StaleError) throw result;
+    return decodePage(result);
+  }
+
+  async #callRead(
+    name: string,
+    commandArguments: string[],
+    keys: readonly string[],
+    budgetMs: number | undefined,
+  ): Promise<(Result | StaleError)[]> {
     let description = this.description;
     let tables = this.connection.findTables(description, keys);
     if (!tables) {
       description = await this.#loadDescription(keys);
       tables = keys.map((key) => getTable(description, key));
     }
-    const commandArguments = [String(keys.length), ...keys, "PACKED"];
+    commandArguments.push("PACKED");
     const paths = this.#addFloorOptions(commandArguments, description, tables);
     if (budgetMs !== undefined) commandArguments.push("BUDGET", String(budgetMs));
-    if (snapshot) commandArguments.push("SNAPSHOT");
     const measureMs = startStopwatch();
-    const call = this.connection.callRead(keys[0], commandArguments) as Promise<ReadReply>;
+    const call = this.connection.callRead(name, keys[0], commandArguments) as Promise<ReadReply>;
     const reply = await waitWithTimeout(call, readTimeoutMs, translateError);
     if (!reply) return keys.map((key) => new StaleError(`key=${JSON.stringify(key)}: no reply within timeoutMs=${readTimeoutMs}`, "deadline_exceeded"));
     const labels = findLabels(keys, reply);

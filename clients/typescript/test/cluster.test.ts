@@ -60,6 +60,18 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     return { redis, client, session, price, stock, card, interceptReplies };
   };
 
+  await test(`${mode}: pages follow the session and their cursor`, async (context) => {
+    const { client, session } = await setUp(context);
+    const prefix = `order:{${context.name}}:`;
+    const version = await session.commit({ sets: { [prefix + "a"]: "1", [prefix + "b"]: "2" } });
+    const first = await retryWhileStale(() => session.getRange(prefix, { limit: 1, reverse: true }));
+    assert.deepEqual(first.rows, [{ key: prefix + "b", value: Buffer.from("2"), version }]);
+    const other = await client.createSession();
+    const last = await retryWhileStale(() => other.getRange(prefix, { cursor: first.nextCursor, reverse: true }));
+    assert.deepEqual([last.rows.map(({ key }) => key), last.nextCursor], [[prefix + "a"], null]);
+    await assert.rejects(other.getRange(prefix, { cursor: first.nextCursor }), InvalidError);
+  });
+
   await test(`${mode}: overlapping responses keep every floor`, async (context) => {
     const { client } = await setUp(context);
     const jar = new Map([["freshpath_session.0", "3.altered"], ["other", "kept"]]);

@@ -26,6 +26,7 @@ const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json"
   commits: Vector<Decisions & { json_reply: string; floor?: string }>[];
   tokens: Vector<{ token: string; floors: Floors; encoded: string }>[];
   cookies: Vector<{ received: string[]; secrets: string[]; floors: Floors; set: string[] }>[];
+  pages: Vector<{ prefix: string; packed: string; rows: unknown[]; next_cursor: string | null }>[];
   ages: Vector<{ reply: Label; max_stale_ms: number; round_trip_ms: number; expected: Label }>[];
 };
 
@@ -93,6 +94,23 @@ for (const { name, reply, max_stale_ms: maxStaleMs, round_trip_ms: roundTripMs, 
     }
   });
 }
+
+for (const { name, prefix, packed, rows, next_cursor: nextCursor } of vectors.pages) {
+  await test(`page: ${name}`, async () => {
+    const label = Buffer.alloc(41, "f");
+    [1n, 9n, 0n, 60_000n, 0n].forEach((field, i) => label.writeBigUInt64LE(field, 1 + 8 * i));
+    const session = await createClient(() => Promise.resolve([Buffer.from(packed, "hex"), label])).createSession();
+    const page = await session.getRange(prefix);
+    const actual = page.rows.map(({ key, value, version }) => ({ key, value: String(value), version: String(version) }));
+    assert.deepEqual([actual, page.nextCursor, page.asOf, session.getFloor("order_status")], [rows, nextCursor, 9, 9]);
+  });
+}
+
+await test("a shed page is refused", async () => {
+  const reply = [Buffer.from("refused"), Buffer.from("overloaded"), null, 0, 0, 0];
+  const session = await createClient(() => Promise.resolve(reply)).createSession();
+  await assert.rejects(session.getRange("order:{a}"), { code: "overloaded" });
+});
 
 await test("a shed read refuses each key", async () => {
   const result = [Buffer.from("refused"), Buffer.from("overloaded"), 0, 0, 0, 0];

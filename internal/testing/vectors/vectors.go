@@ -27,6 +27,17 @@ type File struct {
 	Tokens  []Token
 	Cookies []Cookie
 	Ages    []Age
+	Pages   []Page
+}
+
+// Page is the content of a page, with its value under FRANGE PACKED in hexadecimal.
+type Page struct {
+	Name, Prefix, Packed string
+	Rows                 []struct {
+		Key, Value string
+		Version    freshness.CommitIndex `json:",string"`
+	}
+	NextCursor string `json:"next_cursor"`
 }
 
 // Commit is a failed attempt, and what a client does after it.
@@ -88,7 +99,7 @@ func LoadFile(t testing.TB, rootDirectory string) (file File) {
 	content, err := os.ReadFile(filepath.Join(rootDirectory, "clients", "testdata", "vectors.json"))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(content, &file))
-	require.Positive(t, min(len(file.Commits), len(file.Tokens), len(file.Cookies), len(file.Ages)))
+	require.Positive(t, min(len(file.Commits), len(file.Tokens), len(file.Cookies), len(file.Ages), len(file.Pages)))
 	return file
 }
 

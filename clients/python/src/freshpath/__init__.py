@@ -12,6 +12,7 @@ from ._errors import (
     UnauthorizedError,
     UnknownOutcomeError,
 )
+from ._pages import Page, Row
 from ._results import Result
 from ._session import CookieSession, Session
 
@@ -22,9 +23,11 @@ __all__ = [
     "ForeignSessionError",
     "FreshpathError",
     "InvalidError",
+    "Page",
     "RefusalCode",
     "RepeatExpiredError",
     "Result",
+    "Row",
     "Session",
     "StaleError",
     "UnauthorizedError",

@@ -1,4 +1,4 @@
-"""The reply to FMGET PACKED, and the last check of its ages."""
+"""The reply to FMGET PACKED and FRANGE PACKED, and the last check of its ages."""
 
 import struct
 from dataclasses import dataclass
@@ -27,9 +27,10 @@ class Result:
 
 def split_reply(reply: list[Any], key_count: int) -> tuple[list[Any], list[tuple[Any, ...]]]:
     """Return the value and the label of each key."""
-    if len(reply) == key_count:
-        # A read that the cache has shed has only a refused result for each key.
-        return [result[1] for result in reply], [(b"r", 0, 0, 0, 0, 0)] * key_count
+    if len(reply) != key_count + 1:
+        # A read that the cache has shed has only a refused result for each key, or is one for a page.
+        results = reply if len(reply) == key_count else [reply]
+        return [result[1] for result in results], [(b"r", 0, 0, 0, 0, 0)] * key_count
     return reply[:-1], list(LABEL.iter_unpack(reply[-1]))
 
 

@@ -10,6 +10,7 @@ from ._connection import Connection, Description, Stopwatch, Table
 from ._cookies import CookieCodec
 from ._errors import ConflictError, ForeignSessionError, InvalidError, StaleError
 from ._floors import ALL_PATHS, PATH_WRITE_PREFIX, WRITE_FLOOR_PREFIX, follow_description, raise_floor
+from ._pages import Page, decode_page
 from ._results import AS_OF_INDEX, Result, check_ages, split_reply
 from ._token import encode_token
 
@@ -75,7 +76,42 @@ class Session:
         """
         return self._read_keys(keys, budget_ms, snapshot) if (keys := list_strings("keys", keys)) else []
 
+    def get_range(
+        self,
+        prefix: str,
+        *,
+        limit: int = 100,
+        cursor: str | None = None,
+        reverse: bool = False,
+        budget_ms: int | None = None,
+    ) -> Page:
+        """Read a page of the rows whose keys start with prefix, in byte order, or raise StaleError.
+
+        prefix must include a whole hash tag, or be the key of a group of a view with order_by.
+        cursor is the next_cursor of the previous page.
+        """
+        check_type("prefix", prefix, str)
+        check_type("limit", limit, int)
+        command: list[str | bytes | int] = ["FRANGE", prefix, b"LIMIT", b"%d" % limit]
+        if cursor is not None:
+            check_type("cursor", cursor, str)
+            command += (b"CURSOR", cursor)
+        if reverse:
+            command.append(b"REVERSE")
+        (result,) = self._call_read(command, [prefix], budget_ms)
+        if isinstance(result, StaleError):
+            raise result
+        return decode_page(result)
+
     def _read_keys(self, keys: list[str], budget_ms: int | None, snapshot: bool) -> list[Result | StaleError]:
+        command: list[str | bytes | int] = ["FMGET", len(keys), *keys]
+        if snapshot:
+            command.append(b"SNAPSHOT")
+        return self._call_read(command, keys, budget_ms)
+
+    def _call_read(
+        self, command: list[str | bytes | int], keys: list[str], budget_ms: int | None
+    ) -> list[Result | StaleError]:
         if budget_ms is not None and not str(budget_ms).isdigit():
             check_type("budget_ms", budget_ms, int)
         description = self._description
@@ -83,12 +119,10 @@ class Session:
             description = self._load_description(keys)
             paths = [description.get_table(key).path for key in keys]
         options: list[str | bytes | int] = [b"PACKED"] if budget_ms is None else [b"PACKED", b"BUDGET", budget_ms]
-        if snapshot:
-            options.append(b"SNAPSHOT")
         as_ofs = dict.fromkeys(paths, 0)
         options += self._list_floor_options(description, as_ofs)
         stopwatch = Stopwatch()
-        values, labels = split_reply(self._connection.call_command("FMGET", len(keys), *keys, *options), len(keys))
+        values, labels = split_reply(self._connection.call_command(*command, *options), len(keys))
         for path, label in zip(paths, labels, strict=True):
             if label[AS_OF_INDEX] > as_ofs[path]:
                 as_ofs[path] = label[AS_OF_INDEX]
