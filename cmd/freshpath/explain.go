@@ -1,12 +1,9 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -18,12 +15,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/security"
 )
 
 // explainReadTimeout exceeds the 3 s within which a running cache answers.
-const explainReadTimeout = 5 * time.Second
-
 type explainCommand struct {
 	Key string `arg:"" help:"Such as 'price:{s12}:sku881'."`
 	fleetFlags
@@ -90,7 +84,7 @@ func (c *explainCommand) selectRegion(placement *topology.Map) string {
 func (c *explainCommand) explainRead(ctx context.Context, output textTable, fleet *diagnosis.Fleet, cache *diagnosis.Node, table *config.Table, budget time.Duration) error {
 	route := fleet.TraceRoute(cache, table)
 	printRoute(output, route, budget)
-	result, err := c.readKey(ctx, cache.HTTPAddress)
+	result, err := node.Probe{Table: table, Key: c.Key, After: c.After, Budget: c.Budget}.ReadFrom(ctx, cache.HTTPAddress)
 	streamAge := route[len(route)-1].Age
 	age, ttl := time.Duration(result.AgeMilliseconds)*time.Millisecond, time.Duration(result.TTLMilliseconds)*time.Millisecond
 	switch {
@@ -131,39 +125,4 @@ func printRoute(output textTable, route []diagnosis.Hop, budget time.Duration) {
 		output.printLine("%s\t%s\t%s\t%s\t%s\t%s\t%s", hop.Node.Name, hop.Node.Role, hop.Node.Region, hop.Age, hop.AddedAge, budgetLeft, note)
 	}
 	output.printLine("")
-}
-
-// readKey reads over HTTP, because the Go client could hedge to a cache with another route.
-func (c *explainCommand) readKey(ctx context.Context, httpAddress string) (readOutput, error) {
-	body, err := json.Marshal(struct {
-		Keys               [][]byte `json:"keys"`
-		Encoding           string   `json:"encoding"`
-		After              uint64   `json:"after,omitempty"`
-		BudgetMilliseconds int64    `json:"budget_ms,omitempty"`
-	}{[][]byte{[]byte(c.Key)}, "base64", c.After, c.Budget.Milliseconds()})
-	if err != nil {
-		return readOutput{}, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, explainReadTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+httpAddress+"/v1/read", bytes.NewReader(body))
-	if err != nil {
-		return readOutput{}, err
-	}
-	response, err := security.GetAccess(ctx).WrapTransport(&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	if err != nil {
-		return readOutput{}, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	var reply struct {
-		Results     []readOutput
-		Code, Error string
-	}
-	if err := json.NewDecoder(response.Body).Decode(&reply); err != nil {
-		return readOutput{}, fmt.Errorf("decode the reply with status=%q: %w", response.Status, err)
-	}
-	if len(reply.Results) != 1 {
-		return readOutput{}, fmt.Errorf("%s %s", reply.Code, reply.Error)
-	}
-	return reply.Results[0], nil
 }

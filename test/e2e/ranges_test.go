@@ -178,4 +178,6 @@ func TestEveryInterfaceReadsRanges(t *testing.T) {
 		}
 	}
 	require.ErrorContains(t, resp2.Do(t.Context(), "FGET", "history:1").Err(), "FRANGE")
+	output, _ := c.runCommand("explain", "history:1")
+	require.Contains(t, output, "found=true")
 }

@@ -250,18 +250,10 @@ func (c *Cluster) probeCache(ctx context.Context, cache topology.Node, faults *t
 }
 
 func probeTable(ctx context.Context, cache topology.Node, table *config.Table) error {
-	var reply struct {
-		Results [1]struct {
-			Status, Reason     string
-			Code               string `json:"refusal_code"`
-			IsTableUnavailable bool   `json:"is_table_unavailable"`
-		}
-	}
-	body := fmt.Sprintf(`{"keys": [%q]}`, findProbeKey(table, cache.Slots))
-	err := node.CallNode(ctx, http.MethodPost, cache.HTTPAddress, "/v1/read", strings.NewReader(body), &reply)
-	result := reply.Results[0]
+	result, err := node.Probe{Table: table, Key: findProbeKey(table, cache.Slots)}.ReadFrom(ctx, cache.HTTPAddress)
 	// A view that needs an operator must not stop the cluster. A base table that it waits for has a probe of its own.
-	needsRepair := table.View != nil && result.Code == lookup.CodeRowFailed.String() && !result.IsTableUnavailable
+	needsRepair := table.View != nil && result.RefusalCode == lookup.CodeRowFailed.String() &&
+		!result.IsTableUnavailable
 	if err == nil && result.Status != "fresh" && !needsRepair && table.Path.Limits.Budget >= minProbedBudget {
 		return errors.New(strings.TrimSpace(result.Status + " " + result.Reason))
 	}

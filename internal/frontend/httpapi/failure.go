@@ -44,10 +44,11 @@ func newUnavailableError(message string) *service.Failure {
 
 // failureJSON is the body of an error reply.
 type failureJSON struct {
-	Code        service.ErrorCode `json:"code"`
-	RefusalCode string            `json:"refusal_code,omitempty"`
-	Message     string            `json:"error"`
-	Conflicts   []conditionJSON   `json:"conflicts,omitempty"`
+	Code               service.ErrorCode `json:"code"`
+	RefusalCode        string            `json:"refusal_code,omitempty"`
+	IsTableUnavailable bool              `json:"is_table_unavailable,omitempty"`
+	Message            string            `json:"error"`
+	Conflicts          []conditionJSON   `json:"conflicts,omitempty"`
 	service.OutcomeJSON
 }
 
@@ -55,6 +56,7 @@ func encodeFailure(failure *service.Failure, keyEncoding encoding) []byte {
 	document := failureJSON{Code: failure.Code, Message: failure.Message, OutcomeJSON: failure.DescribeOutcome()}
 	if failure.Code == service.CodeStale {
 		document.RefusalCode = failure.Refusal.String()
+		document.IsTableUnavailable = failure.Refusal == lookup.CodeTableUnavailable
 	}
 	if failure.Result != nil {
 		for _, conflict := range failure.Result.Conflicts {
