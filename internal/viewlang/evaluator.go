@@ -127,6 +127,18 @@ func (e *Evaluator) PredictOutputKey() (outputKey []byte, isKnown bool) {
 	return e.key, err == nil
 }
 
+// PredictOutputKeyOfRow is PredictOutputKey for a key that can also depend on row, which is the `from` row.
+func (e *Evaluator) PredictOutputKeyOfRow(row Input) (outputKey []byte, isKnown bool) {
+	if e.definition.refusal != nil || e.definition.key.readsJoinedRows() {
+		return nil, false
+	}
+	defer clear(e.rows)
+	e.rows[0], e.machine.stepCount = row, 0
+	_, e.rows[0].Value = cutBoundaries(row.Value)
+	err := e.renderOutputKey()
+	return e.key, err == nil
+}
+
 // renderOutputKey sets e.key and e.boundaries.
 func (e *Evaluator) renderOutputKey() error {
 	key, missed, err := e.definition.key.render(e.key[:0], e)

@@ -135,6 +135,11 @@ func (t *keyTemplate) usesOnlyKeyParts() bool {
 	return !slices.ContainsFunc(t.expressions, func(e *expression) bool { return !e.usesOnlyKeyParts() })
 }
 
+func (t *keyTemplate) readsJoinedRows() bool {
+	isJoined := func(v *variable) bool { return v.kind != referenceKeyPart && v.index > 0 }
+	return slices.ContainsFunc(t.expressions, func(e *expression) bool { return slices.ContainsFunc(e.variables, isJoined) })
+}
+
 // findMapping returns the bijection with from, or nil if the two differ in more than their prefix.
 func (t *keyTemplate) findMapping(from *keyPattern) *KeyMapping {
 	if !slices.Equal(t.placeholders, from.placeholders) || !slices.Equal(t.literals[1:], from.literals[1:]) ||

@@ -333,6 +333,31 @@ func TestShardStoresOnlyItsOwnInputs(t *testing.T) {
 	}
 }
 
+func TestShardStoresOnlyJoiningRowsWhoseFieldsGiveItsKeys(t *testing.T) {
+	const orderCount, shardCount = 400, 4
+	view := viewtest.ParseConfig(t, `
+paths: {all: {tables: [order, store, history], budget: 5s, policy: refuse}}
+views:
+  history: {from: "order:{<id>}", join: {store: "store:<row.store>"}, key: "history:<row.shopper>", select: store,
+    order_by: [{by: id}], members: {row: {store: any, shopper: any}}}
+`).FindTable([]byte("history")).View
+	storedCount, outputCount := 0, 0
+	for shard := range shardCount {
+		h := newHarness(view, keyspace.AllSlots.GetPart(shard, shardCount))
+		// The second transaction moves each order to another shopper.
+		for index := freshness.CommitIndex(2); index <= 3; index++ {
+			var pairs []string
+			for id := range orderCount {
+				pairs = append(pairs, fmt.Sprintf("order:{%d}", id), fmt.Sprintf(`{"store":1,"shopper":%d}`, id*int(index)))
+			}
+			h.writeRows(t, index, pairs...)
+		}
+		rowCount, _ := h.GetSize()
+		storedCount, outputCount = storedCount+rowCount, outputCount+len(h.subscriberRows)
+	}
+	require.Equal(t, [2]int{orderCount, orderCount}, [2]int{storedCount, outputCount})
+}
+
 func TestShardSubscribesOnlyToItsShareOfTablesThatKeepTheirHashTag(t *testing.T) {
 	for viewName, expected := range map[string][]string{
 		"card": {"price", "stock"}, "open_orders": {"order"}, "aisle_stock": {"stock"}, "best_sellers": {"order"},

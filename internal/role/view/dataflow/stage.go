@@ -126,8 +126,24 @@ func (s *stage) receiveChange(input *change.Change) {
 		if value, s.scratch = s.selectNeeded(extended[len(s.scratch):]), extended; len(value) == 0 {
 			kind = change.KindDelete
 		}
+	} else if kind == change.KindSet && s.isOtherBuildersRow(input, value) {
+		kind, value = change.KindDelete, nil
 	}
-	s.addPending(input, kind, value)
+	if kind == change.KindSet || !s.pipeline.isLoading {
+		s.addPending(input, kind, value)
+	}
+}
+
+// isOtherBuildersRow reports whether the value of input makes it a `from` row that no needed output row depends on.
+// needsInput must have accepted its key last.
+func (s *stage) isOtherBuildersRow(input *change.Change, value []byte) bool {
+	table := keyspace.GetTable(input.Key)
+	if s.isNeeded == nil || s.view.OutputMapping != nil || string(table) != s.view.FromTable ||
+		slices.ContainsFunc(s.view.Joins, func(join viewlang.Join) bool { return join.Table == string(table) }) {
+		return false
+	}
+	outputKey, isKnown := s.evaluator.PredictOutputKeyOfRow(viewlang.Input{Value: value, Version: input.Index})
+	return isKnown && !s.isNeeded(outputKey)
 }
 
 // addPending adds input with another kind and value. It first applies a full chunk, unless the stage has joins, which
