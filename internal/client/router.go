@@ -29,6 +29,10 @@ type RouterOptions struct {
 // Router holds the connections to a cluster's caches, and keeps the RouteTable current.
 type Router struct {
 	Pool *routing.Pool
+	// watchPool has connections of its own, so that no read waits behind the rows of a watch.
+	watchPool   *routing.Pool
+	lastWatchID atomic.Uint64
+	isClosed    atomic.Bool
 
 	options  RouterOptions
 	clock    clock.Clock
@@ -74,6 +78,7 @@ func DialRouter(ctx context.Context, options RouterOptions) (*Router, error) {
 		r.Pool.Close()
 		return nil, err
 	}
+	r.watchPool = routing.NewPool(r.endpoint, wire.ServiceClient, r.clock)
 	r.connectToRegion(ctx, time.Since(startedAt))
 	refreshCtx, cancel := context.WithCancel(context.Background())
 	r.stopRefresh = cancel
@@ -83,7 +88,9 @@ func DialRouter(ctx context.Context, options RouterOptions) (*Router, error) {
 
 // Close ends every connection.
 func (r *Router) Close() {
+	r.isClosed.Store(true)
 	r.stopRefresh()
+	r.watchPool.Close()
 	r.Pool.Close()
 	r.refresher.Wait()
 }

@@ -45,6 +45,7 @@ func (h *handler) serveConnection(ctx context.Context, conn *wire.Conn) {
 	reads.BindItems = func(items []lookup.Item, writeFloors lookup.EncodedWriteFloors) {
 		h.service.BindItems(principal, items, writeFloors)
 	}
+	watches := &watchTable{service: h.service, principal: principal, ctx: ctx}
 	reads.ServeReads(ctx, conn, h.service.Reader, func(call wire.Call) {
 		switch call.Method {
 		case wire.MethodCommit:
@@ -52,6 +53,8 @@ func (h *handler) serveConnection(ctx context.Context, conn *wire.Conn) {
 			h.serveCommit(call, principal, &commits)
 		case discovery.MethodDescribe:
 			h.serveDescribe(call)
+		case discovery.MethodWatch:
+			watches.servePoll(call)
 		default:
 			call.FailUnknownMethod()
 		}

@@ -40,12 +40,13 @@ func (c *connection) serveRequest() error {
 	path, query, hasQuery := bytes.Cut(target, []byte("?"))
 	key, isKeyRoute := bytes.CutPrefix(path, []byte(keysPrefix))
 	prefix, isRangeRoute := bytes.CutPrefix(path, []byte(rangesPrefix))
-	if !isKeyRoute && !isRangeRoute && string(path) != readRoute && string(path) != commitRoute {
+	isWatchRoute := string(path) == watchRoute || string(path) == watchClockRoute
+	if !isKeyRoute && !isRangeRoute && !isWatchRoute && string(path) != readRoute && string(path) != commitRoute {
 		return c.serveOtherRoute(string(target))
 	}
 	header := &c.request.Header
 	isGet := (isKeyRoute || isRangeRoute) && (header.IsGet() || c.isHead)
-	isRead := isGet || string(path) == readRoute
+	isRead := isGet || isWatchRoute || string(path) == readRoute
 	a := c.server.keyRoutes.Load()
 	if a == nil {
 		// The wait precedes the authentication, because the credentials can change during it.
@@ -60,6 +61,8 @@ func (c *connection) serveRequest() error {
 		return service.NewRefusal(lookup.CodeUnavailable, StartingReason)
 	case a == nil:
 		return newUnavailableError(StartingReason)
+	case isWatchRoute:
+		return a.serveWatchRoute(c, path, query)
 	case isRangeRoute:
 		return a.serveRange(c, prefix, query)
 	case hasQuery && !isGet:

@@ -2,9 +2,11 @@ package httpapi
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +42,9 @@ type Server struct {
 	keyRoutes      *watch.Value[*api]
 	createdAt      clock.Time
 	maxConnections int
+	// clockID identifies the clock that counts from createdAt.
+	clockID    string
+	watchCount atomic.Int64
 
 	shedRequests, expiredReplies prometheus.Counter
 }
@@ -50,7 +55,7 @@ func NewServer(env *environment.Environment, otherRoutes http.Handler) *Server {
 	factory := promauto.With(env.Metrics)
 	return &Server{
 		env: env, otherRoutes: env.Guard.WrapHandler(otherRoutes), createdAt: env.Clock.Now(), maxConnections: descriptors.ReadBudget(true).HTTPConnections,
-		keyRoutes: watch.NewValue[*api](nil),
+		keyRoutes: watch.NewValue[*api](nil), clockID: rand.Text(),
 		shedRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "freshpath_http_shed_requests_total", Help: "Pipelined HTTP reads refused without a lookup, because the node was overloaded.",
 		}),

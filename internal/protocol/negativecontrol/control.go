@@ -18,5 +18,6 @@ const (
 	MixedSnapshots     Control = "mixed-snapshots"
 	FalseAbsences      Control = "false-absences"
 	UnjoinedPartitions Control = "unjoined-partitions"
+	DroppedWatchEvents Control = "dropped-watch-events"
 	OmittedPageRows    Control = "omitted-page-rows"
 )

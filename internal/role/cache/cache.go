@@ -54,6 +54,7 @@ type Cache struct {
 	computations   *semaphore.Weighted
 	largeFills     *largeFills
 	partitionLoads *partitionLoads
+	watches        *watchRegistry
 
 	// ctx ends when Run does. Fetches run under it, because several reads can share one.
 	ctx            context.Context
@@ -72,6 +73,8 @@ func newCache(env *environment.Environment, source sourceClient) (*Cache, error)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.metrics, c.computations = newMetrics(c), semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1)))
 	c.largeFills, c.partitionLoads = newLargeFills(env), newPartitionLoads(env)
+	c.watches = newWatchRegistry()
+	c.watches.registerMetrics(env.Metrics)
 	c.readStates.New = func() any { return &readState{stripeIndex: c.metrics.assignStripe()} }
 	c.awaitsSettings.Store(env.AwaitsSettings.Load())
 	settings := env.SettingsVersion.Load()

@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/rowcache"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/stream/fanout"
 )
 
 // dataset is the base tables or one view: its rows, their stream, and the fills and reads that wait for them.
@@ -21,6 +22,8 @@ type dataset struct {
 	// view is nil for the base tables.
 	view *config.View
 	rows *rowcache.Dataset
+	// feed passes the stream to rows, and then to the watches.
+	feed *fanout.Feed
 	// follower is nil until the stream starts.
 	follower atomic.Pointer[stream.Follower]
 	ctx      context.Context
@@ -47,6 +50,7 @@ type dataset struct {
 func newDataset(c *Cache, s *store, request stream.Request, view *config.View) *dataset {
 	d := &dataset{cache: c, store: s, request: request, view: view, floors: floorQueue{added: make(chan struct{}, 1)}}
 	d.rows = rowcache.NewDataset(s.Store, d)
+	d.feed = fanout.NewFeed(d.rows.Tracker, d.rows)
 	d.rows.HasPartitionsOnlyForPages = view != nil
 	d.largeCalls, d.survey, d.planSignals = map[string]*largeCall{}, newPeerSurvey(), make(chan struct{}, 1)
 	d.ctx, d.cancel = context.WithCancel(c.ctx)
@@ -73,11 +77,12 @@ func (d *dataset) followStream() {
 	d.cache.startGoroutine(d.serveFloorQueue)
 	position := d.measureUpstreams(startTimeout)
 	d.rows.StartGeneration(position)
+	d.feed.SkipTo(position)
 	d.rows.Tracker.Advance(position, freshness.Watermark{})
 	d.cache.startGoroutine(d.trimWindow)
 	d.cache.startGoroutine(d.choosePartitions)
 	follower := streaming.NewFollower(d.cache.env, d.cache.pool, stream.FollowerOptions{
-		Request: d.request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, Sink: d.rows,
+		Request: d.request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, Sink: d.feed,
 		Tracker: d.rows.Tracker,
 	})
 	d.follower.Store(follower)

@@ -13,6 +13,9 @@ import (
 // The reply has the age of the cache's settings, codec.Fields, and its Description in JSON if that has another tag.
 const MethodDescribe = wire.FirstServiceMethod
 
+// MethodWatch is a call of wire.ServiceClient. It takes a rowwatch.Poll, and its reply is a rowwatch.Update.
+const MethodWatch = MethodDescribe + 1
+
 // LocalCacheLease is the largest age of a client's settings at which its local cache serves.
 const LocalCacheLease = 2 * time.Second
 

@@ -1,0 +1,244 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/client/routing"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	// firstPollInterval is how long a cache may take to become able to serve a new watch.
+	firstPollInterval = 300 * time.Millisecond
+	// minPollMargin is how long after its interval a poll is given up, if the state is about to expire.
+	minPollMargin = 400 * time.Millisecond
+	// firstRoundMargin is that of a new watch, until each cache has failed.
+	firstRoundMargin = 700 * time.Millisecond
+	// After all caches have failed, and between two attempts to leave one that is not fresh, a delay doubles
+	// between these.
+	minWatchDelay, maxWatchDelay = 100 * time.Millisecond, 2 * time.Second
+)
+
+// Watcher keeps one watch open on some cache, and moves it when that fails, falls silent or lags. It belongs to one
+// goroutine at a time.
+type Watcher struct {
+	Router *Router
+	// Request has the targets and the options. The Watcher sets its other fields, and raises its Floor.
+	Request rowwatch.Request
+	// Interval, unless it is zero, shortens the time between two watermarks.
+	Interval time.Duration
+	// Tables holds that of each target, from Routes or later ones. The first watermark after a change has a reset.
+	Tables []*discovery.Table
+	Routes *RouteTable
+
+	current *openWatch
+	// last is the watermark of the last update.
+	last lookup.Answer
+	// candidates are the caches to try next, and lastPeer the one that was tried last.
+	candidates []*routing.Peer
+	lastPeer   *routing.Peer
+	// failureCount counts since the last update, and peerCount is the number of caches to try.
+	failureCount, peerCount int
+	// moveAt is when another cache is tried, while the current one is not fresh.
+	moveAt    time.Time
+	moveDelay time.Duration
+}
+
+type openWatch struct {
+	// peer is of Router.watchPool.
+	peer   *routing.Peer
+	caller *wire.Caller
+	id     uint64
+}
+
+func (o *openWatch) close() {
+	if o != nil {
+		poll := rowwatch.Poll{ID: o.id, IsClose: true}
+		_, _ = o.caller.StartCall(discovery.MethodWatch, poll.AppendTo, func([]byte, error) {})
+	}
+}
+
+// Close ends the watch on its cache.
+func (w *Watcher) Close() {
+	w.current.close()
+	w.current = nil
+}
+
+// ResolveTables sets Tables, and binds the targets to their definitions.
+func (w *Watcher) ResolveTables(ctx context.Context) error {
+	routes, tables := w.Router.GetRoutes(), make([]*discovery.Table, len(w.Request.Targets))
+	for i := range tables {
+		target := &w.Request.Targets[i]
+		var err error
+		if tables[i], err = w.Router.ResolveTable(ctx, target.Key); err != nil {
+			return err
+		}
+		target.DefinitionID = tables[i].DefinitionID
+	}
+	w.Routes, w.Tables = routes, tables
+	return nil
+}
+
+// ReadUpdate returns the next update. While no cache answers, those are refusals. An error ends the watch.
+func (w *Watcher) ReadUpdate(ctx context.Context) (update rowwatch.Update, err error) {
+	if w.current != nil && !w.moveAt.IsZero() && time.Now().After(w.moveAt) {
+		update = w.tryOtherCache(ctx)
+	}
+	if update.Steps == nil {
+		update, err = w.pollCurrent(ctx)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return rowwatch.Update{}, ctx.Err()
+	case w.Router.isClosed.Load():
+		return rowwatch.Update{}, fmt.Errorf("%w: the client is closed", ErrUnavailable)
+	case err != nil:
+		return w.handleFailure(ctx, err)
+	}
+	w.failureCount, w.last = 0, *update.GetLastWatermark()
+	switch {
+	case w.last.State == lookup.StateInvalid && w.last.Code == lookup.CodeUnauthorized:
+		return rowwatch.Update{}, fmt.Errorf("freshpath: %w", wire.UnauthorizedError(w.last.Reason))
+	case w.last.State == lookup.StateInvalid:
+		return rowwatch.Update{}, fmt.Errorf("%w: %s", ErrInvalid, w.last.Reason)
+	case w.last.Code == lookup.CodeOtherDefinition:
+		// Either the client or the cache has earlier settings.
+		w.Close()
+		_ = w.Router.RefreshRoutes(ctx) // After a failure the next attempt is refused too.
+		if err := w.ResolveTables(ctx); errors.Is(err, ErrInvalid) {
+			return rowwatch.Update{}, err
+		}
+	}
+	for i := range update.Steps {
+		w.Request.Floor = max(w.Request.Floor, update.Steps[i].Watermark.AsOf)
+	}
+	w.planMove()
+	return update, nil
+}
+
+func (w *Watcher) planMove() {
+	status, _ := w.last.Classify(w.Router.clock.Now(), w.Request.Reserve)
+	switch {
+	case status == freshness.StatusFresh || w.last.State == lookup.StatePending || w.last.Code.IsFinal():
+		w.moveAt, w.moveDelay, w.candidates = time.Time{}, 0, nil
+	case w.moveAt.IsZero():
+		w.moveAt = time.Now()
+	}
+}
+
+func (w *Watcher) handleFailure(ctx context.Context, err error) (rowwatch.Update, error) {
+	w.Close()
+	w.last = lookup.Answer{}
+	if w.failureCount++; w.failureCount >= w.peerCount {
+		if errors.Is(err, wire.ErrUnauthorized) {
+			return rowwatch.Update{}, fmt.Errorf("freshpath: %w", err)
+		}
+		delay := min(minWatchDelay<<min(w.failureCount/w.peerCount-1, 8), maxWatchDelay)
+		watch.Sleep(ctx, delay/2+rand.N(delay/2))
+	}
+	var refusal lookup.Answer
+	refusal.Refuse("the watch has no cache: " + err.Error())
+	return rowwatch.Update{Steps: []rowwatch.Step{{Watermark: refusal}}}, nil
+}
+
+// selectPeer goes through the caches of the first target's shard as a read does, but starts with another than lastPeer.
+func (w *Watcher) selectPeer() *routing.Peer {
+	if len(w.candidates) == 0 {
+		finder := w.Router.NewRouteFinder()
+		var avoided []*routing.Peer
+		for _, readPeer := range finder.FindRoute(string(w.Request.Targets[0].Key)).SelectReadOptions(finder.Slot).Peers {
+			if peer := w.Router.watchPool.GetPeer(readPeer.Address); peer == w.lastPeer || peer.IsSilent() || readPeer.IsEjected() {
+				avoided = append(avoided, peer)
+			} else {
+				w.candidates = append(w.candidates, peer)
+			}
+		}
+		w.candidates = append(w.candidates, avoided...)
+		w.peerCount = len(w.candidates)
+	}
+	w.lastPeer, w.candidates = w.candidates[0], w.candidates[1:]
+	return w.lastPeer
+}
+
+func (w *Watcher) pollCurrent(ctx context.Context) (update rowwatch.Update, err error) {
+	if w.current == nil {
+		margin := w.Router.options.ReadTimeout
+		if w.failureCount <= w.peerCount && !w.Request.IsMerged {
+			margin = min(margin, firstRoundMargin)
+		}
+		w.current, update, err = w.openWatch(ctx, w.selectPeer(), margin, false)
+		return update, err
+	}
+	interval, margin := firstPollInterval, w.Router.options.ReadTimeout
+	if status, age := w.last.Classify(w.Router.clock.Now(), 0); status != freshness.StatusRefused {
+		ttl := w.last.Limits.ComputeTTL(status, age)
+		interval = min(rowwatch.ComputeInterval(ttl, w.last.Limits.Budget), cmp.Or(w.Interval, rowwatch.MaxInterval))
+		if status == freshness.StatusFresh && !w.Request.IsMerged {
+			// The next cache gets the other half of the time until the state expires.
+			margin = min(margin, max(minPollMargin, (ttl-interval)/2))
+		}
+	}
+	return w.sendPoll(ctx, w.current, &rowwatch.Poll{ID: w.current.id, Interval: interval}, margin)
+}
+
+// tryOtherCache returns the first update of another cache, if that is fresh and replaces the current one.
+func (w *Watcher) tryOtherCache(ctx context.Context) rowwatch.Update {
+	if peer := w.selectPeer(); peer != w.current.peer {
+		next, update, err := w.openWatch(ctx, peer, minPollMargin, true)
+		if err == nil && update.GetLastWatermark().State <= lookup.StateAnswered {
+			w.current.close()
+			w.current = next
+			return update
+		}
+		next.close()
+	}
+	w.lastPeer = w.current.peer
+	w.moveDelay = min(max(2*w.moveDelay, minWatchDelay), maxWatchDelay)
+	w.moveAt = time.Now().Add(w.moveDelay)
+	return rowwatch.Update{}
+}
+
+// openWatch returns a nil watch if it has not reached the cache.
+func (w *Watcher) openWatch(
+	ctx context.Context, peer *routing.Peer, margin time.Duration, requiresFresh bool,
+) (*openWatch, rowwatch.Update, error) {
+	dialCtx, cancel := context.WithTimeout(ctx, margin)
+	defer cancel()
+	caller, err := peer.GetCaller(dialCtx)
+	if err != nil {
+		return nil, rowwatch.Update{}, err
+	}
+	opened := &openWatch{peer: peer, caller: caller, id: w.Router.lastWatchID.Add(1)}
+	poll := rowwatch.Poll{ID: opened.id, Interval: firstPollInterval, Request: w.Request}
+	poll.Request.IsResumed, poll.Request.RequiresFreshStart = true, requiresFresh
+	update, err := w.sendPoll(ctx, opened, &poll, margin)
+	return opened, update, err
+}
+
+func (w *Watcher) sendPoll(
+	ctx context.Context, opened *openWatch, poll *rowwatch.Poll, margin time.Duration,
+) (rowwatch.Update, error) {
+	ctx, cancel := context.WithTimeout(ctx, poll.Interval+margin)
+	defer cancel()
+	// This keeps the connection from being closed as idle.
+	opened.peer.FindCaller()
+	sentAt := w.Router.clock.Now()
+	payload, err := opened.caller.Call(ctx, discovery.MethodWatch, poll.AppendTo)
+	if errors.Is(err, context.DeadlineExceeded) {
+		opened.peer.ReportOverdue()
+	}
+	if err != nil {
+		return rowwatch.Update{}, err
+	}
+	return rowwatch.DecodeUpdate(payload, sentAt, w.Router.clock.Now())
+}

@@ -1,0 +1,330 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
+	"github.com/betterfield/freshpath/internal/stream/fanout"
+)
+
+// A load that a read has refused is repeated after a delay that doubles between these.
+const minLoadRetryDelay, maxLoadRetryDelay = 50 * time.Millisecond, 2 * time.Second
+
+// rowWatch implements rowwatch.Watch. It subscribes to the changes of its targets, reads their rows, and then passes
+// the changes on. Whatever it cannot follow, such as a gap or a table's new status, makes it start again with a reset
+// (docs/build/watches.md).
+type rowWatch struct {
+	cache     *Cache
+	request   rowwatch.Request
+	authorize func(*config.Table) error
+	openedAt  clock.Time
+	// plan is nil until the cache has the cluster's settings.
+	plan *watchPlan
+	// queue is nil unless the watch is subscribed. It then has or loads its rows.
+	queue   *fanout.Queue
+	signals chan struct{}
+	// hasBacklog says that the queue has events above the position of another feed, for which no signal follows.
+	hasBacklog bool
+	load       watchLoad
+	// releaseLoadSlot is nil except during a large load.
+	releaseLoadSlot func()
+	awaitsLoadSlot  bool
+	// loadRefusal ended the last load, and the next starts at retryAt.
+	loadRefusal lookup.Answer
+	retryAt     clock.Time
+	retryDelay  time.Duration
+	// minAsOf is the lowest index at which the rows so far can be a state. It never decreases.
+	minAsOf freshness.CommitIndex
+
+	// update is the next result, and rows belong to its next step.
+	update                  rowwatch.Update
+	rows                    []rowwatch.Row
+	hasSentRows, needsReset bool
+	// status is that of the last watermark, or refused while the watcher lacks one for its rows.
+	status   freshness.Status
+	hasBegun bool
+	timer    *time.Timer
+}
+
+// OpenWatch takes a request with at least one target, and keeps its keys. authorize precedes every update, for each
+// table under the current configuration.
+func (c *Cache) OpenWatch(request rowwatch.Request, authorize func(*config.Table) error) (rowwatch.Watch, error) {
+	if err := c.watches.admitWatch(request.Targets); err != nil {
+		return nil, err
+	}
+	return &rowWatch{
+		cache: c, request: request, authorize: authorize, openedAt: c.env.Clock.Now(), signals: make(chan struct{}, 1),
+		minAsOf: request.Floor, hasSentRows: request.IsResumed, status: freshness.StatusRefused,
+		timer: time.NewTimer(rowwatch.MaxInterval),
+	}, nil
+}
+
+// Close implements rowwatch.Watch.
+func (w *rowWatch) Close() {
+	w.discardState()
+	w.endLargeLoad()
+	if w.plan != nil {
+		w.plan.releaseFeeds()
+	}
+	w.timer.Stop()
+	w.cache.watches.releaseWatch(w.request.Targets)
+}
+
+// ReadUpdate implements rowwatch.Watch.
+func (w *rowWatch) ReadUpdate(ctx context.Context, interval time.Duration) (rowwatch.Update, error) {
+	dueAt := w.cache.env.Clock.Now().Add(interval)
+	// A watch that is up to date has nothing to do before its next signal.
+	for isIdle := w.status == freshness.StatusFresh && !w.hasBacklog; ; isIdle = false {
+		var progressChanged <-chan struct{}
+		if !isIdle {
+			var err error
+			if progressChanged, err = w.advance(ctx, dueAt); err != nil || len(w.update.Steps) > 0 {
+				update := w.update
+				w.update = rowwatch.Update{}
+				return update, err
+			}
+		}
+		now, signals, wakeAt := w.cache.env.Clock.Now(), w.signals, dueAt
+		var loadSlots chan struct{}
+		if w.awaitsLoadSlot {
+			loadSlots = w.cache.watches.loadSlots
+		} else if w.retryAt > now {
+			wakeAt = min(wakeAt, w.retryAt)
+		}
+		if w.request.IsMerged && w.status == freshness.StatusFresh {
+			signals = nil
+		}
+		w.timer.Reset(wakeAt.Sub(now))
+		select {
+		case <-ctx.Done():
+			return rowwatch.Update{}, ctx.Err()
+		case <-w.timer.C:
+		case <-signals:
+		case <-progressChanged:
+		case loadSlots <- struct{}{}:
+			w.beginLargeLoad()
+		}
+	}
+}
+
+// followLayout checks the access under the settings from which the next watermark derives.
+func (w *rowWatch) followLayout() error {
+	current := w.cache.layout.Load()
+	if w.plan != nil && w.plan.layout == current {
+		for _, route := range w.plan.routes {
+			if err := w.authorize(route.Table); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	next, err := w.cache.planWatch(current, &w.request, w.authorize)
+	if err != nil {
+		return err
+	}
+	if w.plan != nil {
+		if !next.continuesFrom(w.plan) || !w.load.isComplete() {
+			w.discardState()
+		}
+		w.plan.releaseFeeds()
+	}
+	w.plan = next
+	return nil
+}
+
+// advance adds steps to the update, as it must from dueAt on. Otherwise it may return a channel to wait for.
+func (w *rowWatch) advance(ctx context.Context, dueAt clock.Time) (<-chan struct{}, error) {
+	c := w.cache
+	if c.env.AwaitsSettings.Load() || c.awaitsSettings.Load() {
+		w.retryAt = c.env.Clock.Now().Add(minLoadRetryDelay)
+		w.loadRefusal.Refuse(awaitedSettingsReason)
+		w.refuseIfDue(dueAt, failure{reason: awaitedSettingsReason})
+		return nil, nil
+	}
+	if err := w.followLayout(); err != nil {
+		return nil, err
+	}
+	if w.plan.refusal.code == lookup.CodeOtherDefinition {
+		dueAt = w.openedAt
+	}
+	if w.plan.refusal.reason != "" {
+		w.refuseIfDue(dueAt, w.plan.refusal)
+		return nil, nil
+	}
+	observed := w.observeFeeds()
+	if cause := w.findRefusal(&observed, dueAt); cause.reason != "" {
+		w.refuseIfDue(dueAt, cause)
+		return observed.progressChanged, nil
+	}
+	if w.queue == nil && (w.awaitsLoadSlot || observed.now < w.retryAt) {
+		w.refuseIfDue(dueAt, failure{w.loadRefusal.Code, w.loadRefusal.Reason})
+		return nil, nil
+	}
+	if w.queue == nil {
+		w.beginLoad()
+	}
+	if w.load.isComplete() {
+		return w.passChanges(ctx, &observed, dueAt)
+	}
+	if refusal := w.continueLoad(ctx); refusal != nil {
+		return w.handleRefusal(ctx, refusal, dueAt)
+	}
+	if !w.load.isComplete() {
+		w.endStep(lookup.Answer{})
+		return nil, nil
+	}
+	return w.advance(ctx, dueAt)
+}
+
+func (w *rowWatch) handleRefusal(ctx context.Context, refusal *lookup.Answer, dueAt clock.Time) (<-chan struct{}, error) {
+	if refusal.State == lookup.StateInvalid {
+		return nil, errors.New(refusal.Reason)
+	}
+	w.discardState()
+	if w.loadRefusal = *refusal; !w.awaitsLoadSlot {
+		w.retryDelay = min(max(2*w.retryDelay, minLoadRetryDelay), maxLoadRetryDelay)
+		w.retryAt = w.cache.env.Clock.Now().Add(w.retryDelay)
+	}
+	w.refuseIfDue(dueAt, failure{refusal.Code, refusal.Reason})
+	return nil, ctx.Err()
+}
+
+// passChanges follows a complete load.
+func (w *rowWatch) passChanges(
+	ctx context.Context, observed *watchObservation, dueAt clock.Time,
+) (<-chan struct{}, error) {
+	taken := w.queue.TakeEvents(observed.position)
+	if taken.IsBroken {
+		w.cache.watches.reloadCount.Add(1)
+		w.discardState()
+		return w.advance(ctx, dueAt)
+	}
+	w.minAsOf = max(w.minAsOf, taken.MergedThrough)
+	if refusal := w.addEvents(ctx, taken.Events, observed); refusal != nil {
+		return w.handleRefusal(ctx, refusal, dueAt)
+	}
+	if taken.NextIndex != 0 || w.minAsOf > observed.position {
+		w.requestPosition(max(taken.NextIndex, w.minAsOf))
+	}
+	if w.minAsOf > observed.position {
+		w.status = freshness.StatusRefused
+		w.refuseIfDue(dueAt, w.describeLag(observed))
+	} else if len(w.rows)+len(w.update.Steps) > 0 || w.needsReset || observed.status != w.status || observed.now >= dueAt {
+		asOf, moment, _ := observed.progress.ComputeStamp(observed.base, w.minAsOf, 0)
+		watermark := w.buildWatermark(asOf, observed.position, moment)
+		w.minAsOf, w.status, w.hasBegun, w.retryDelay = asOf, observed.status, true, 0
+		w.endStep(watermark)
+	}
+	if w.hasBacklog = taken.NextIndex != 0 && !w.request.IsMerged; !w.hasBacklog && w.status == freshness.StatusFresh {
+		return nil, nil
+	}
+	return observed.progressChanged, nil
+}
+
+func (w *rowWatch) buildWatermark(asOf, validThrough freshness.CommitIndex, moment freshness.Moment) lookup.Answer {
+	return lookup.Answer{
+		State: lookup.StateAnswered, ValidFrom: w.minAsOf, AsOf: asOf, ValidThrough: validThrough,
+		Moment: moment, Limits: w.plan.limits,
+	}
+}
+
+// endStep adds the rows so far to the update.
+func (w *rowWatch) endStep(watermark lookup.Answer) {
+	w.update.Steps = append(w.update.Steps, rowwatch.Step{Rows: slices.Clip(w.rows), Watermark: watermark})
+	w.update.IsReset = w.update.IsReset || w.needsReset
+	w.hasSentRows, w.needsReset, w.rows = w.hasSentRows || len(w.rows) > 0, false, nil
+}
+
+// refuseIfDue keeps the rows that have no watermark yet.
+func (w *rowWatch) refuseIfDue(dueAt clock.Time, cause failure) {
+	if w.cache.env.Clock.Now() >= dueAt {
+		refusal := lookup.Answer{State: lookup.StateRefused, Code: cause.code, Reason: cause.reason}
+		w.update.Steps, w.status = append(w.update.Steps, rowwatch.Step{Watermark: refusal}), freshness.StatusRefused
+	}
+}
+
+func (w *rowWatch) requestPosition(index freshness.CommitIndex) {
+	for _, feed := range w.plan.feeds {
+		if feed.GetPosition() < index {
+			feed.Tracker.RequestPosition(index)
+		}
+	}
+}
+
+// watchObservation is what a watch knows at one instant, from the feed that is furthest behind.
+type watchObservation struct {
+	// position is the index through which the queue has every event. No watermark of progress is above it.
+	position        freshness.CommitIndex
+	tracker         *freshness.Tracker
+	progress        *freshness.Progress
+	progressChanged <-chan struct{}
+	base            freshness.Watermark
+	now             clock.Time
+	// status and age are those of the state at position.
+	status freshness.Status
+	age    time.Duration
+}
+
+func (w *rowWatch) observeFeeds() (o watchObservation) {
+	env, p := w.cache.env, w.plan
+	env.Freezes.WaitForHeartbeats()
+	o.now, o.position = env.Clock.Now(), freshness.MaxCommitIndex
+	pace := freshness.SelectPace(p.limits.Budget)
+	for _, feed := range p.feeds {
+		feed.Tracker.RequestPace(pace, o.now, paceDurations[pace])
+		progress, changed := feed.Tracker.Watch()
+		if progress = env.FilterProgress(progress); !progress.IsUsableUnder(p.layout.settings) {
+			progress = &freshness.Progress{Position: progress.Position}
+		}
+		position := feed.GetPosition()
+		if o.progress == nil || position < o.position ||
+			position == o.position && progress.Newest.Moment > o.progress.Newest.Moment {
+			o.position, o.tracker, o.progress, o.progressChanged = position, feed.Tracker, progress, changed
+		}
+	}
+	w.minAsOf, o.base = max(w.minAsOf, p.computeMinAsOf()), o.progress.SelectBase(o.now, p.limits.Budget)
+	newest := w.buildWatermark(0, 0, o.progress.Newest.Moment)
+	o.status, o.age = newest.Classify(o.now, w.request.Reserve)
+	return o
+}
+
+// findRefusal returns why no rows may be read or sent now, or the zero value.
+func (w *rowWatch) findRefusal(observed *watchObservation, dueAt clock.Time) failure {
+	// A new stream has a verified age within milliseconds, which a new watch waits for.
+	awaitsFresh := !w.hasBegun && (w.request.RequiresFreshStart || w.queue == nil && observed.now < dueAt)
+	switch {
+	case w.cache.layout.Load() != w.plan.layout:
+		// The position can include the rows of a restore, which the new layout hides.
+		observed.progressChanged = closedChannel
+		return failure{reason: "the cache is changing its settings"}
+	case observed.status == freshness.StatusRefused || observed.status != freshness.StatusFresh && awaitsFresh:
+		newest := w.buildWatermark(0, 0, observed.progress.Newest.Moment)
+		return failure{lookup.CodeBudgetExceeded, newest.DescribeRefusal(observed.age)}
+	case observed.position >= max(1, w.minAsOf):
+		return failure{}
+	case w.request.Floor > observed.position && observed.progress.Newest.Moment.IsAfter(w.openedAt):
+		return failure{lookup.CodeInvalidFloor, "the floor is invalid: the source had not reached it when the watch began"}
+	default:
+		w.requestPosition(w.minAsOf)
+		return w.describeLag(observed)
+	}
+}
+
+func (w *rowWatch) describeLag(observed *watchObservation) failure {
+	reason := fmt.Sprintf("session floor not reached: position=%d floor=%d", observed.position, w.minAsOf)
+	return failure{lookup.CodeFloorNotReached, reason}
+}
+
+var closedChannel = func() chan struct{} {
+	closed := make(chan struct{})
+	close(closed)
+	return closed
+}()

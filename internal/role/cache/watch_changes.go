@@ -1,0 +1,88 @@
+package cache
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
+	"github.com/betterfield/freshpath/internal/stream/fanout"
+)
+
+// maxUnmergedEvents is the backlog up to which each transaction gets its own watermark.
+const maxUnmergedEvents = 1024
+
+// addEvents adds the rows of events to the update, with a watermark between two transactions. It returns a refused
+// answer, or nil.
+func (w *rowWatch) addEvents(ctx context.Context, events []fanout.Event, observed *watchObservation) *lookup.Answer {
+	if len(events) > 0 && (w.request.IsMerged || len(events) > maxUnmergedEvents) {
+		w.minAsOf = max(w.minAsOf, events[len(events)-1].Index)
+	}
+	for len(events) > 0 {
+		// No watermark precedes w.minAsOf, so the transactions through it are as one.
+		index := max(w.minAsOf, events[0].Index)
+		count := sort.Search(len(events), func(i int) bool { return events[i].Index > index })
+		group := events[:count]
+		if group[0].Index != group[count-1].Index {
+			group, _ = fanout.MergeEvents(group)
+		}
+		w.minAsOf, events = index, events[count:]
+		if refusal := w.addChangedRows(ctx, group, min(index, observed.position)); refusal != nil {
+			return refusal
+		}
+		if len(events) > 0 && w.minAsOf < events[0].Index {
+			w.addEarlierWatermark(observed)
+		}
+	}
+	return nil
+}
+
+// addChangedRows adds the rows that events have changed, as they were at index.
+func (w *rowWatch) addChangedRows(ctx context.Context, events []fanout.Event, index freshness.CommitIndex) *lookup.Answer {
+	var unresolved []watchTarget
+	for _, event := range events {
+		if negativecontrol.IsEnabled(negativecontrol.DroppedWatchEvents) && event.Index%64 == 0 {
+			continue
+		}
+		input := &w.plan.inputs[event.Tag]
+		route, key := input.target.route, event.Key
+		if route.isComputed || route.IsOrdered() {
+			key = slices.Concat(input.target.key, key[input.length:])
+		}
+		cause, isFailure := lookup.DecodeRowFailure(event.Value)
+		switch {
+		case route.isComputed || route.holdsJSON && tablestatus.IsStaged(event.Value):
+			unresolved = append(unresolved, input.target.selectRow(key))
+		case route.holdsJSON && isFailure:
+			return &lookup.Answer{State: lookup.StateRefused, Code: lookup.CodeRowFailed, Reason: cause}
+		case event.Kind == change.KindDelete:
+			w.addRow(input.target.selectRow(key), nil, 0)
+		default:
+			w.addRow(input.target.selectRow(key), event.Value, event.Index)
+		}
+	}
+	// Several inputs of one row can change together.
+	compareRows := func(a, b watchTarget) int { return cmp.Or(a.index-b.index, bytes.Compare(a.key, b.key)) }
+	slices.SortFunc(unresolved, compareRows)
+	unresolved = slices.CompactFunc(unresolved, func(a, b watchTarget) bool { return compareRows(a, b) == 0 })
+	return w.readRows(ctx, unresolved, index, readChangedRows)
+}
+
+// addEarlierWatermark ends a step at w.minAsOf, unless the age of that index has another label than the position.
+func (w *rowWatch) addEarlierWatermark(observed *watchObservation) {
+	covering := observed.base
+	if covering.Index > w.minAsOf {
+		covering = observed.tracker.FindWatermark(w.minAsOf)
+		covering.Moment = w.cache.env.FilterMoment(covering.Moment)
+	}
+	watermark := w.buildWatermark(w.minAsOf, w.minAsOf, covering.Moment)
+	if status, _ := watermark.Classify(observed.now, w.request.Reserve); status == observed.status {
+		w.endStep(watermark)
+	}
+}
