@@ -23,6 +23,8 @@ const (
 	// Watermarks are at least minIdleTickCount ticks apart, and at most maxIdleTickCount at freshness.PaceTight.
 	minIdleTickCount = 2
 	maxIdleTickCount = 5
+	// After a frame below sparseFrameBytes, changes that go with the next watermark are also read only then.
+	sparseFrameBytes = targetFrameBytes / 4
 )
 
 // schedule is how a subscription is served at one freshness.Pace.
@@ -79,11 +81,12 @@ func (p *watermarkPacer) observeMoment(moment freshness.Moment, interval time.Du
 // sendUpdates sends a frame for changes that are due, for a demanded position, for a watermark that is due, and
 // otherwise only to show that the connection works.
 func (s *publication) sendUpdates(ctx context.Context) error {
-	timer := time.NewTimer(keepAliveInterval)
+	timer := watch.NewTimer(keepAliveInterval)
 	defer timer.Stop()
 	// A watermark that is due waits only until firstTickAt.
 	var keepAliveAt, tickAt, firstTickAt time.Time
 	var watermarks watermarkPacer
+	var isSparse bool
 	for pending := &s.pending; ctx.Err() == nil; {
 		watermarkChanged := s.tracker.WatchWatermarks()
 		progress, progressChanged, err := s.watchServedProgress()
@@ -123,11 +126,16 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 			if err := s.sendProgress(ctx, progress); err != nil {
 				return err
 			}
-			watermarks.isDue, keepAliveAt = false, time.Now().Add(keepAliveInterval)
+			watermarks.isDue, keepAliveAt, isSparse = false, time.Now().Add(keepAliveInterval), byteCount < sparseFrameBytes
 		}
 		if hasAdvanced && !isBehind {
 			firstTickAt = time.Now().Add(watch.ComputeTickDelay(s.Name, frameInterval))
 			tickAt = time.Now().Add(watch.ComputeTickDelay(s.Name, planned.selectTick(byteCount > 0)))
+		}
+		// A view's log can be too short for a burst.
+		if isSparse && planned.changeInterval == 0 && s.request.Dataset == BaseDataset &&
+			!requested.IsOpenAt(pending.From) {
+			progressChanged = watermarkChanged
 		}
 		if !isBehind {
 			waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)
@@ -157,7 +165,7 @@ func (s *publication) sendProgress(ctx context.Context, progress *freshness.Prog
 	return s.sendOtherWatermark(progress.Unverified)
 }
 
-func waitForEvent(ctx context.Context, timer *time.Timer, deadline time.Time, progressChanged, demandChanged <-chan struct{}) {
+func waitForEvent(ctx context.Context, timer *watch.Timer, deadline time.Time, progressChanged, demandChanged <-chan struct{}) {
 	timer.Reset(time.Until(deadline))
 	select {
 	case <-ctx.Done():

@@ -41,7 +41,7 @@ type uplink struct {
 	onReply func(reply *attemptReply)
 	// onFreeze runs under the mutex when this node's clock has stood still for at least duration.
 	onFreeze func(duration time.Duration)
-	timer    *time.Timer
+	timer    *watch.Timer
 
 	// mutex also guards the Forwarder or Relay.
 	mutex sync.Mutex
@@ -55,7 +55,7 @@ type uplink struct {
 }
 
 func newUplink(env *environment.Environment, onReply func(*attemptReply)) *uplink {
-	return &uplink{env: env, onReply: onReply, timer: time.NewTimer(0), probedLinks: map[string]*link{}, nextSendAt: env.Clock.Now()}
+	return &uplink{env: env, onReply: onReply, timer: watch.NewTimer(0), probedLinks: map[string]*link{}, nextSendAt: env.Clock.Now()}
 }
 
 // run calls step, which must call beginStep, whenever one is scheduled, until ctx ends.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
 // A delayed direction holds what a link of bytesPerSecond has in flight, within these limits, as a
@@ -53,7 +55,7 @@ type delayQueue struct {
 	closed <-chan struct{}
 	// pushed and popped wake the consumer and the producer.
 	pushed, popped chan struct{}
-	timer          *time.Timer
+	timer          *watch.Timer
 
 	mutex   sync.Mutex
 	random  *rand.Rand
@@ -166,7 +168,7 @@ func (q *delayQueue) startTimer(duration time.Duration) <-chan time.Time {
 	case duration == 0:
 		return nil
 	case q.timer == nil:
-		q.timer = time.NewTimer(duration)
+		q.timer = watch.NewTimer(duration)
 	default:
 		q.timer.Reset(duration)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/rowcache/partition"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -88,6 +89,7 @@ func (s *partitionServer) sendTransfer(ctx context.Context, call wire.Call, requ
 		return errors.New("overloaded: too many transfers of partitions are waiting")
 	}
 	defer s.turns.Release(weight)
+	threads.Expand()
 	transfer, err := s.reader.ReadPartition(request)
 	if err != nil {
 		return err

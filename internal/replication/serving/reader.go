@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/stream"
 )
@@ -30,7 +30,7 @@ const minStoreReads = 32
 
 // NewStoreReadLimit returns a value for Reader.StoreReads.
 func NewStoreReadLimit() *semaphore.Weighted {
-	return semaphore.NewWeighted(int64(max(minStoreReads, runtime.GOMAXPROCS(0))))
+	return semaphore.NewWeighted(int64(max(minStoreReads, threads.Expand())))
 }
 
 // Dataset is a set of rows with its change log.
@@ -252,6 +252,7 @@ func (r *Reader) readDataset(ctx context.Context, batch *lookup.Batch, group *ke
 			return
 		}
 		defer r.StoreReads.Release(1)
+		defer threads.ExpandIfSlow(time.Now())
 	}
 
 	progress := dataset.GetTracker().Load()

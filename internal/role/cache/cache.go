@@ -2,7 +2,6 @@ package cache
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/replication/escalation"
 	"github.com/betterfield/freshpath/internal/replication/hotkeys"
 	"github.com/betterfield/freshpath/internal/replication/serving"
@@ -71,7 +71,7 @@ func New(env *environment.Environment) (*Cache, error) {
 func newCache(env *environment.Environment, source sourceClient) (*Cache, error) {
 	c := &Cache{env: env, source: source, pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.metrics, c.computations = newMetrics(c), semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1)))
+	c.metrics, c.computations = newMetrics(c), semaphore.NewWeighted(int64(max(1, threads.Expand()-1)))
 	c.largeFills, c.partitionLoads = newLargeFills(env), newPartitionLoads(env)
 	c.watches = newWatchRegistry()
 	c.watches.registerMetrics(env.Metrics)

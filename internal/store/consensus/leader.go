@@ -37,6 +37,8 @@ type leadershipState struct {
 	// membershipIndex is that of the last membership entry that this leader proposed.
 	membershipIndex uint64
 	slowScore       int
+	// expectsProposal is the result of OnCommit, until the messages of that commit are handled.
+	expectsProposal bool
 }
 
 type followerState struct {
@@ -91,11 +93,14 @@ func (n *Node) observeFollowerMessage(message *raftpb.Message) {
 	}
 }
 
-// admitAppend withholds an append that has neither entries nor a new commit index, if the member has had an append
-// in this tick. Reads after their own writes wait for that index (journal/write-flow-control.md).
+// admitAppend withholds an append without entries if a proposal follows at once, or if it has no new commit index and
+// the member has had an append in this tick. Reads after their own writes wait for that index
+// (journal/write-flow-control.md).
 func (n *Node) admitAppend(message *raftpb.Message) bool {
 	follower := n.getFollower(message.GetTo())
-	if len(message.GetEntries()) == 0 && message.GetIndex() > message.GetCommit() && message.GetCommit() == follower.sentCommit && follower.appendTick == n.tickCount {
+	isRepeated := message.GetIndex() > message.GetCommit() && message.GetCommit() == follower.sentCommit &&
+		follower.appendTick == n.tickCount
+	if len(message.GetEntries()) == 0 && (isRepeated || n.leadership.expectsProposal) {
 		return n.getProgress(message.GetTo()).State != tracker.StateReplicate
 	}
 	follower.appendTick, follower.sentCommit = n.tickCount, message.GetCommit()

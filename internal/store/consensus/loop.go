@@ -107,6 +107,7 @@ func (n *Node) processReady() {
 			n.completeRead(state)
 		}
 	}
+	n.leadership.expectsProposal = false
 }
 
 // stepRaft ignores the error, which only says that raft has dropped the message.
@@ -163,7 +164,11 @@ func (n *Node) receiveMessage(id, incarnation uint64, message *raftpb.Message) {
 	case raftpb.MsgAppResp:
 		n.detectForgottenEntries(message)
 	}
+	commitIndex := n.raft.BasicStatus().GetCommit()
 	n.stepRaft(message)
+	if message.GetType() == raftpb.MsgAppResp && n.OnCommit != nil && n.raft.BasicStatus().GetCommit() > commitIndex {
+		n.leadership.expectsProposal = n.OnCommit()
+	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		n.observeLeaderMessage(message)

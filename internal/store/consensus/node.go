@@ -60,6 +60,10 @@ func (l limits) fitToDisk(diskBytes int64) limits {
 
 // Node is one member of the group.
 type Node struct {
+	// OnCommit, if set before Run, is called when a response lets this leader commit an entry. It must not block. If
+	// it reports that a Propose follows at once, the followers learn of the commit from that entry.
+	OnCommit func() (isProposing bool)
+
 	env    *environment.Environment
 	limits limits
 	id     uint64

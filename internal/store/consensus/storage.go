@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -218,6 +219,10 @@ func (n *Node) runWriter() {
 	for {
 		select {
 		case batch := <-n.writes.batches:
+			if n.status.Load().IsLeader {
+				// The sync can hold the only scheduler thread, and the replies of the previous entry are runnable.
+				runtime.Gosched()
+			}
 			start := time.Now()
 			if batch.declarations != nil {
 				if err := atomicfile.WriteJSON(n.env.FileSystem, n.getDataPath(declarationsFileName), batch.declarations); err != nil {

@@ -208,7 +208,8 @@ func (t *transport) sendFrame(id uint64, lane int, kind wire.Kind, encode wire.E
 		return false
 	}
 	conn := p.lanes[lane].Load()
-	return conn != nil && t.admitCluster(conn, conn.Peer.ClusterID) && conn.GetBacklogBytes() < maxLaneBacklogBytes && conn.Send(kind, encode) == nil
+	return conn != nil && t.admitCluster(conn, conn.Peer.ClusterID) && conn.GetBacklogBytes() < maxLaneBacklogBytes &&
+		conn.SendInline(kind, encode) == nil
 }
 
 // admitCluster returns false if peerClusterID is that of another cluster, and then closes each lane to and from the peer

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
 )
 
@@ -64,7 +65,7 @@ func (s *Store) buildEngineOptions() *pebble.Options {
 		},
 	}
 	options.TargetFileSizes[0] = s.options.MemtableBytes / 8
-	options.Experimental.FileCacheShards = min(4, runtime.GOMAXPROCS(0))
+	options.Experimental.FileCacheShards = min(4, threads.Expand())
 	// A table that only spans the range of a sorted feed must not keep that feed's tables in level 0.
 	options.Experimental.IngestSplit = func() bool { return true }
 	options.Levels[0].IndexBlockSize = indexBlockBytes

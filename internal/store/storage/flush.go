@@ -8,6 +8,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 )
 
 const (
@@ -101,6 +102,7 @@ func (g *generation) isEnding() bool {
 // flushMemtables gives Pebble the position of memtables, which are newest first, and the last change of
 // each of their keys. Any error is a failure of the Store.
 func (g *generation) flushMemtables(memtables ...*memtable) error {
+	threads.Expand()
 	position := memtables[0].getPosition()
 	changes := newSortedChanges(memtables, position, selectEveryChange)
 	for changes.sortNextRun() {

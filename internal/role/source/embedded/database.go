@@ -57,7 +57,7 @@ func Open(env *environment.Environment) (*Database, error) {
 	}
 	d := &Database{
 		Store: store, env: env, proposerID: max(1, rand.Uint64()),
-		proposals:  proposalQueue{wakeups: make(chan struct{}, 1), fullEntries: make(chan struct{}, 1), proposed: map[uint64]*proposal{}},
+		proposals:  proposalQueue{wakeups: make(chan struct{}, 1), pauseEnds: make(chan struct{}, 1), proposed: map[uint64]*proposal{}},
 		watermarks: watermarkQueue{tracker: store.GetTracker()},
 	}
 	d.machine.store, d.machine.onStarted = store, d.latencies.recordApplyStart
@@ -71,6 +71,7 @@ func Open(env *environment.Environment) (*Database, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	d.node.OnCommit = d.proposals.handleCommit
 	metrics := promauto.With(env.Metrics)
 	d.rejectionCount = metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_source_rejected_batches_total", Help: "Batches of transactions sent back because this member is overloaded or does not lead."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_source_request_ids", Help: "Request IDs remembered for retries."}, func() float64 {

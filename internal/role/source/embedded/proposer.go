@@ -37,10 +37,12 @@ func (p *proposal) answerAll(verdict write.Verdict) {
 
 // proposalQueue holds each batch from its arrival until its reply. No waiter runs under its mutex.
 type proposalQueue struct {
-	// wakeups signals a new proposal, and fullEntries one that follows a full one.
-	wakeups, fullEntries chan struct{}
+	// wakeups signals a new proposal, and pauseEnds one that follows a full one or a commit.
+	wakeups, pauseEnds chan struct{}
 
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	// A commit after minPauseEnd ends the pause. It is zero outside one.
+	minPauseEnd time.Time
 	isStopped   bool
 	queued      []*proposal
 	queuedBytes int
@@ -71,7 +73,7 @@ func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(write.Reply))
 		q.queued = append(q.queued, &proposal{createdAt: time.Now()})
 		watch.SendSignal(q.wakeups)
 		if len(q.queued) > 1 {
-			watch.SendSignal(q.fullEntries)
+			watch.SendSignal(q.pauseEnds)
 		}
 	}
 	if onReply != nil {
@@ -82,14 +84,47 @@ func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(write.Reply))
 	return true
 }
 
-// waitForFullEntry pauses for at most timeout. A longer pause would turn a feed into bursts, and save no entry.
-func (q *proposalQueue) waitForFullEntry(timeout time.Duration) {
-	if timeout > 0 {
-		select {
-		case <-time.After(timeout):
-		case <-q.fullEntries:
-		}
+// computeEntryInterval returns about the grouping delay, as a whole fraction of the round trip to a quorum.
+func computeEntryInterval(quorumLatency time.Duration) time.Duration {
+	delay := write.ComputeGroupingDelay(quorumLatency)
+	if delay == 0 {
+		return 0
 	}
+	return quorumLatency / (1 + quorumLatency/(delay+delay/8))
+}
+
+// pauseProposals returns after about interval. An earlier entry commits at about that time, and ends the pause, so that
+// one wakeup and one message serve both entries (journal/wakeups.md). So does a full entry, because a longer pause would
+// turn a feed into bursts.
+func (q *proposalQueue) pauseProposals(timer *watch.Timer, interval time.Duration) {
+	if interval == 0 {
+		return
+	}
+	q.setMinPauseEnd(time.Now().Add(interval * 3 / 4))
+	defer q.setMinPauseEnd(time.Time{})
+	timer.Reset(interval + interval/8)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-q.pauseEnds:
+	}
+}
+
+func (q *proposalQueue) setMinPauseEnd(minPauseEnd time.Time) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.minPauseEnd = minPauseEnd
+}
+
+// handleCommit is consensus.Node.OnCommit.
+func (q *proposalQueue) handleCommit() (isProposing bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.minPauseEnd.IsZero() || time.Now().Before(q.minPauseEnd) {
+		return false
+	}
+	watch.SendSignal(q.pauseEnds)
+	return len(q.queued) > 0
 }
 
 // startProposal moves the oldest queued proposal to the proposed ones, because it can be applied
@@ -147,6 +182,7 @@ func (d *Database) proposeEntries(ctx context.Context) error {
 	// An entry from before a restart must not answer a new proposal. Zero is the ID of empty entries.
 	proposalID := rand.Uint64()>>1 + 1
 	leadership, changed := d.WatchLeadership()
+	timer := watch.NewTimer(0)
 	for isStopped := false; !isStopped; {
 		select {
 		case <-d.proposals.wakeups:
@@ -161,7 +197,7 @@ func (d *Database) proposeEntries(ctx context.Context) error {
 		for d.proposeEntry(proposalID, leadership.Term) {
 			proposalID++
 		}
-		d.proposals.waitForFullEntry(write.ComputeGroupingDelay(time.Duration(d.latencies.quorumLatency.Load())))
+		d.proposals.pauseProposals(timer, computeEntryInterval(time.Duration(d.latencies.quorumLatency.Load())))
 	}
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
@@ -240,7 +240,7 @@ func (r *tableReader) readInChunks(ctx context.Context, sink *tableSink, runHelp
 	chunks := listChunks(pageCounts)
 	read := func(ctx context.Context, reader *tableReader) error { return reader.readChunks(ctx, chunks, sink) }
 	var helpers errgroup.Group
-	for range min(len(chunks), maxReaderCount, runtime.GOMAXPROCS(0)) - 1 {
+	for range min(len(chunks), maxReaderCount, threads.Expand()) - 1 {
 		helpers.Go(func() error { return runHelper(ctx, read) })
 	}
 	if err := cmp.Or(read(ctx, r), helpers.Wait()); err != nil {

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/threads"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+const (
+	// loadSampleInterval also bounds the sleep of the runtime's monitor, which preempts goroutines on a sole thread.
+	loadSampleInterval = 100 * time.Millisecond
+	// A sample that is later shows a busy process even if the host gives it little processor time.
+	maxSampleLateness = 10 * time.Millisecond
+)
+
+// TuneScheduler adjusts the process's scheduler threads and timers to its load until ctx ends. It does not block.
+// A cache keeps its threads, because a burst of reads cannot wait for the next sample.
+func TuneScheduler(ctx context.Context, self topology.Node, logger *slog.Logger) {
+	if err := watch.StartKernelTimer(threads.IsBusy); err != nil {
+		logger.Debug("timers stay in the Go runtime", "error", err)
+	}
+	threads.Expand()
+	go func() {
+		for {
+			startedAt, usedTime := time.Now(), readProcessorTime()
+			delay := watch.ComputeTickDelay(self.Name, loadSampleInterval)
+			if !watch.Sleep(ctx, delay) {
+				return
+			}
+			elapsed := time.Since(startedAt)
+			if elapsed > delay+maxSampleLateness {
+				threads.Expand()
+			}
+			threads.RecordLoad(int(100*(readProcessorTime()-usedTime)/elapsed), self.Role != topology.RoleCache)
+		}
+	}()
+}
+
+func readProcessorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
