@@ -29,7 +29,7 @@ func (s *subscription) selectPace(now clock.Time) freshness.Pace {
 }
 
 // isRegionalRelay reports whether this node passes the changes on to its region. It must have them before a reader
-// demands one, if its own upstream is distant.
+// demands one, because its own upstream can be distant.
 func (f *Follower) isRegionalRelay() bool {
 	role, placement := f.host.Self.Role, f.host.Topology.Load()
 	followsGateway := role != topology.RoleGateway && placement != nil && placement.HasRole(topology.RoleGateway)

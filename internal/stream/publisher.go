@@ -65,6 +65,8 @@ type PublisherOptions struct {
 	// FindFeed returns the feed of request. It must fail unless the feed holds every change that
 	// request.Filter selects, because a subscriber takes the absence of a change as proof.
 	FindFeed func(request *Request) (Feed, error)
+	// HasLongLogs says that each feed keeps any burst of changes for longer than freshness.WatermarkInterval.
+	HasLongLogs bool
 	// BypassLimiter is nil except on a source member.
 	BypassLimiter BandwidthLimiter
 	// GetQueueingDelay, unless it is nil, returns how long the node's own changes wait before it applies them.

@@ -34,6 +34,8 @@ type streamState struct {
 	watermark freshness.Watermark
 	// A throttled upstream counts as silent.
 	isSilent, isThrottled bool
+	// isIdle says that the subscription has freshness.PaceIdle.
+	isIdle bool
 	// hasSlowHandshake says that the upstream has not accepted the subscription within slowHandshakeDelay.
 	hasSlowHandshake bool
 	// demandAge is that of the oldest open demand, or zero. isBlocked says that it is open on a stream that has

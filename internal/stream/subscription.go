@@ -35,7 +35,7 @@ type subscription struct {
 	cancel context.CancelFunc
 	// budget is that of the request.
 	budget time.Duration
-	// isRelay says that this node is a regional relay, and its upstream is in another region.
+	// isRelay is the result of isRegionalRelay.
 	isRelay bool
 	// ended is closed after err is set.
 	ended         chan struct{}
@@ -92,7 +92,7 @@ func (s *subscription) markBusy(duration time.Duration) {
 
 func (f *Follower) startSubscription(ctx context.Context, upstream topology.Node, request Request) *subscription {
 	s := &subscription{Follower: f, budget: request.Budget, ended: make(chan struct{}), probeRequests: make(chan struct{}, 1), nextFrom: request.From}
-	s.clock, s.isRelay = f.findUpstreamClock(upstream.Name), f.isRegionalRelay() && upstream.Region != f.host.Self.Region
+	s.clock, s.isRelay = f.findUpstreamClock(upstream.Name), f.isRegionalRelay()
 	s.receiverStatus.Store(&receiverStatus{})
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.wakeups = make(chan struct{}, 1)

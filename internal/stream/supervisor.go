@@ -112,6 +112,7 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 			state.watermark.Moment += freshness.Moment(age - s.pauses.DiscountPauses(age))
 		}
 		s.observeDemands(&state)
+		state.isIdle = s.subscription.selectPace(state.reading) == freshness.PaceIdle
 		state.isSilent = silence > stallTimeout || state.isThrottled
 		if silence > stallTimeout {
 			// A host that has rebooted resets the connection only when it receives something.

@@ -136,6 +136,11 @@ func (s *selector) isSurveyComplete() bool {
 	})
 }
 
+// mayBeYoung is false for a candidate that lagged at its last reply, and for one that is not polled.
+func (s *selector) mayBeYoung(o *observation) bool {
+	return s.mayPoll(o) && (o.wasYoung || o.replyCount == 0)
+}
+
 func (s *selector) computePollInterval() time.Duration {
 	limit := pollInterval
 	switch {
@@ -146,6 +151,9 @@ func (s *selector) computePollInterval() time.Duration {
 	case (s.current == nil || !s.gapSince.IsZero()) && !s.isSurveyComplete():
 		return minPollInterval
 	case s.current != nil && s.current.rank == 0 && !s.isSilent && s.gapSince.IsZero():
+		if s.isIdle && s.isSurveyComplete() && !slices.ContainsFunc(s.observations, s.mayBeYoung) {
+			return maxPollInterval
+		}
 		limit = min(max(s.computeAge(s.current)/4, pollInterval), maxPollInterval)
 	}
 	return min(max(s.now.Sub(s.searchStartedAt)/4, minPollInterval), limit)

@@ -23,6 +23,8 @@ const (
 	// Watermarks are at least minIdleTickCount ticks apart, and at most maxIdleTickCount at freshness.PaceTight.
 	minIdleTickCount = 2
 	maxIdleTickCount = 5
+	// At freshness.PaceIdle, an older watermark waits for the keep-alive frame. That offsets the status calls of a lag.
+	maxPromptAge = 5 * time.Second
 	// After a frame below sparseFrameBytes, changes that go with the next watermark are also read only then.
 	sparseFrameBytes = targetFrameBytes / 4
 )
@@ -102,6 +104,9 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 		s.forwardPace(probe)
 		planned := s.computeSchedule(probe.pace)
 		watermarks.observeMoment(progress.GetNominalMoment(), planned.watermarkInterval)
+		if watermarks.isDue && probe.pace == freshness.PaceIdle {
+			watermarks.isDue = watermarks.latest.ComputeAge(s.Clock.Now()) < maxPromptAge
+		}
 		// Waiting before a frame, and not after one, spares a stream with few changes a wakeup.
 		if watermarks.isDue && firstTickAt.Before(tickAt) {
 			tickAt = firstTickAt
@@ -132,9 +137,7 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 			firstTickAt = time.Now().Add(watch.ComputeTickDelay(s.Name, frameInterval))
 			tickAt = time.Now().Add(watch.ComputeTickDelay(s.Name, planned.selectTick(byteCount > 0)))
 		}
-		// A view's log can be too short for a burst.
-		if isSparse && planned.changeInterval == 0 && s.request.Dataset == BaseDataset &&
-			!requested.IsOpenAt(pending.From) {
+		if isSparse && s.HasLongLogs && planned.changeInterval == 0 && !requested.IsOpenAt(pending.From) {
 			progressChanged = watermarkChanged
 		}
 		if !isBehind {

@@ -14,17 +14,22 @@ import (
 const (
 	// loadSampleInterval also bounds the sleep of the runtime's monitor, which preempts goroutines on a sole thread.
 	loadSampleInterval = 100 * time.Millisecond
+	// A node has one thread up to this share of a core. A cache's tasks are shorter, and do not wait for a disk.
+	maxLightLoad, maxLightCacheLoad = 0.5, 0.8
 	// A sample that is later shows a busy process even if the host gives it little processor time.
 	maxSampleLateness = 10 * time.Millisecond
 )
 
 // TuneScheduler adjusts the process's scheduler threads and timers to its load until ctx ends. It does not block.
-// A cache keeps its threads, because a burst of reads cannot wait for the next sample.
 func TuneScheduler(ctx context.Context, self topology.Node, logger *slog.Logger) {
 	if err := watch.StartKernelTimer(threads.IsBusy); err != nil {
 		logger.Debug("timers stay in the Go runtime", "error", err)
 	}
 	threads.Expand()
+	maxLoad := maxLightLoad
+	if self.Role == topology.RoleCache {
+		maxLoad = maxLightCacheLoad
+	}
 	go func() {
 		for {
 			startedAt, usedTime := time.Now(), readProcessorTime()
@@ -33,10 +38,11 @@ func TuneScheduler(ctx context.Context, self topology.Node, logger *slog.Logger)
 				return
 			}
 			elapsed := time.Since(startedAt)
-			if elapsed > delay+maxSampleLateness {
+			if elapsed > delay+maxSampleLateness || (readProcessorTime()-usedTime).Seconds() > maxLoad*elapsed.Seconds() {
 				threads.Expand()
+			} else {
+				threads.Reduce()
 			}
-			threads.RecordLoad(int(100*(readProcessorTime()-usedTime)/elapsed), self.Role != topology.RoleCache)
 		}
 	}()
 }

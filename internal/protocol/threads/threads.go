@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// The process is busy for minBusyDuration after a load above maxLightPercent of a core, or a call of Expand.
-	maxLightPercent = 60
 	minBusyDuration = time.Second
 	// maxLightDuration is how long one task may occupy a sole thread.
 	maxLightDuration = 2 * time.Millisecond
@@ -30,7 +28,7 @@ var governor struct {
 	busyAt        time.Time
 }
 
-// IsBusy is true in a process that never calls RecordLoad.
+// IsBusy is true in a process that never calls Reduce.
 func IsBusy() bool { return !governor.isLight.Load() }
 
 // Expand restores all threads, and returns their number. It precedes work that is parallel, or takes milliseconds.
@@ -53,17 +51,12 @@ func ExpandIfSlow(startedAt time.Time) {
 	}
 }
 
-// RecordLoad takes the percentage of a core that the process has used since the last call. Without mayReduce, it only
-// updates IsBusy.
-func RecordLoad(percent int, mayReduce bool) {
-	if percent > maxLightPercent {
-		Expand()
-		return
-	}
+// Reduce leaves one thread, unless Expand has been called within minBusyDuration.
+func Reduce() {
 	governor.mutex.Lock()
 	defer governor.mutex.Unlock()
 	if IsBusy() && time.Since(governor.busyAt) >= minBusyDuration {
-		if governor.isLight.Store(true); mayReduce && runtime.GOMAXPROCS(0) > 1 {
+		if governor.isLight.Store(true); runtime.GOMAXPROCS(0) > 1 {
 			governor.expandedCount = runtime.GOMAXPROCS(1)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -14,6 +15,7 @@ func NewPublisher(env *environment.Environment, findFeed func(*stream.Request) (
 	publisher := stream.NewPublisher(stream.PublisherOptions{
 		Name: env.Self.Name, Clock: env.Clock, Validity: &env.Validity, FindFeed: findFeed,
 		GetQueueingDelay: env.WriteDelay.GetOwn, SetSubscriberDelay: env.WriteDelay.SetSubscribers,
+		HasLongLogs: env.Self.Role != topology.RoleView && env.Self.Role != topology.RoleCache,
 	})
 	metrics := promauto.With(env.Metrics)
 	metrics.NewCounterFunc(prometheus.CounterOpts{

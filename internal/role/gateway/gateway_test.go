@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/control/fault"
@@ -96,13 +97,19 @@ func TestCachesWithoutTightBudgetsNeedLessTraffic(t *testing.T) {
 }
 
 func TestFleetWideFaultsAddNoTraffic(t *testing.T) {
-	runAtPace(t, freshness.PaceTight, func(t *testing.T, c *cluster) {
+	t.Run("tight", func(t *testing.T) { checkFaultTraffic(t, freshness.PaceTight, 0.25) })
+	// The keep-alive frames of an outage are two thirds of the calm traffic at this pace.
+	t.Run("idle", func(t *testing.T) { checkFaultTraffic(t, freshness.PaceIdle, 1) })
+}
+
+func checkFaultTraffic(t *testing.T, pace freshness.Pace, maxOutageRatio float64) {
+	runAtPace(t, pace, func(t *testing.T, c *cluster) {
 		const duration = 10 * time.Second
 		calmCount := c.countCacheTransfers(duration)
 		requireRatio := func(name string, maxRatio float64) {
 			ratio := c.countCacheTransfers(duration) / calmCount
 			t.Logf("%s: %.3f times the calm transfers", name, ratio)
-			require.Less(t, ratio, maxRatio, name)
+			assert.Less(t, ratio, maxRatio, name)
 		}
 		c.setLag([]string{"head"}, 8*time.Second)
 		requireRatio("replica lag", 1.01)
@@ -111,7 +118,7 @@ func TestFleetWideFaultsAddNoTraffic(t *testing.T) {
 		requireRatio("gateway lag", 1.05)
 		c.setLag(append(gatewayNames, "head"), 0)
 		c.nodes["source"].stop()
-		requireRatio("source outage", 0.25)
+		requireRatio("source outage", maxOutageRatio)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,8 @@ type member struct {
 	*source.Source
 	env  *environment.Environment
 	stop func()
+	// writeCount is that of its countingNetwork.
+	writeCount *atomic.Int64
 }
 
 type cache struct {
@@ -97,9 +100,12 @@ func (c *cluster) newEnvironment(name string) (*environment.Environment, func(co
 func (c *cluster) startMember(name string, disk, volatile vfs.FS) {
 	env, runInjector := c.newEnvironment(name)
 	env.FileSystem, env.VolatileFileSystem = disk, volatile
+	writeCount := new(atomic.Int64)
+	env.Endpoint.Network = countingNetwork{env.Endpoint.Network, writeCount}
 	role, err := source.New(env)
 	require.NoError(c.T, err)
-	c.members[name] = &member{Source: role, env: env, stop: testenv.Serve(c.T, env, runInjector, role.Run)}
+	c.members[name] = &member{Source: role, env: env, writeCount: writeCount,
+		stop: testenv.Serve(c.T, env, runInjector, role.Run)}
 }
 
 func (c *cluster) startRelay(name string) {

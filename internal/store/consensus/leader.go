@@ -94,12 +94,12 @@ func (n *Node) observeFollowerMessage(message *raftpb.Message) {
 }
 
 // admitAppend withholds an append without entries if a proposal follows at once, or if it has no new commit index and
-// the member has had an append in this tick. Reads after their own writes wait for that index
+// the member has had an append in this tick or the last. Reads after their own writes wait for that index
 // (journal/write-flow-control.md).
 func (n *Node) admitAppend(message *raftpb.Message) bool {
 	follower := n.getFollower(message.GetTo())
 	isRepeated := message.GetIndex() > message.GetCommit() && message.GetCommit() == follower.sentCommit &&
-		follower.appendTick == n.tickCount
+		n.tickCount <= follower.appendTick+1
 	if len(message.GetEntries()) == 0 && (isRepeated || n.leadership.expectsProposal) {
 		return n.getProgress(message.GetTo()).State != tracker.StateReplicate
 	}

@@ -1,6 +1,7 @@
 package embedded
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -27,9 +28,11 @@ type latencyEstimator struct {
 	applyStartedAt, applyEndedAt time.Time
 }
 
-// recordConfirmation lets the estimate fall at once. A lost update between two goroutines is harmless.
+// recordConfirmation starts the estimate at the first sample, and lets it fall at once.
+// A lost update between two goroutines is harmless.
 func (e *latencyEstimator) recordConfirmation(latency time.Duration) {
-	sample, estimate := int64(max(0, latency)), e.quorumLatency.Load()
+	sample := int64(max(1, latency))
+	estimate := cmp.Or(e.quorumLatency.Load(), sample)
 	e.quorumLatency.Store(min(sample, estimate+(sample-estimate)/smoothingDivisor))
 }
 

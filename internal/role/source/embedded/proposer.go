@@ -84,29 +84,31 @@ func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(write.Reply))
 	return true
 }
 
-// computeEntryInterval returns about the grouping delay, as a whole fraction of the round trip to a quorum.
-func computeEntryInterval(quorumLatency time.Duration) time.Duration {
+// pauseProposals returns after about the grouping delay, as a whole fraction of quorumLatency. An earlier entry then
+// commits at about that time, and ends the pause, so that one wakeup and one message serve both entries
+// (journal/wakeups.md). So does a full entry, because a longer pause would turn a feed into bursts. It reports whether
+// either did, which is followsCommit of the next call.
+func (q *proposalQueue) pauseProposals(timer *watch.Timer, quorumLatency time.Duration, followsCommit bool) bool {
 	delay := write.ComputeGroupingDelay(quorumLatency)
 	if delay == 0 {
-		return 0
+		return false
 	}
-	return quorumLatency / (1 + quorumLatency/(delay+delay/8))
-}
-
-// pauseProposals returns after about interval. An earlier entry commits at about that time, and ends the pause, so that
-// one wakeup and one message serve both entries (journal/wakeups.md). So does a full entry, because a longer pause would
-// turn a feed into bursts.
-func (q *proposalQueue) pauseProposals(timer *watch.Timer, interval time.Duration) {
-	if interval == 0 {
-		return
-	}
-	q.setMinPauseEnd(time.Now().Add(interval * 3 / 4))
+	entryCount := 1 + quorumLatency/(delay+delay/8)
+	interval := quorumLatency / entryCount
+	q.setMinPauseEnd(time.Now().Add(interval * 13 / 16))
 	defer q.setMinPauseEnd(time.Time{})
-	timer.Reset(interval + interval/8)
+	// The margins of one round trip cover the followers' syncs. A commit must not tie with the timer that preceded it.
+	margin := interval / 4
+	if !followsCommit {
+		margin /= entryCount
+	}
+	timer.Reset(interval + margin)
 	defer timer.Stop()
 	select {
 	case <-timer.C:
+		return false
 	case <-q.pauseEnds:
+		return true
 	}
 }
 
@@ -182,7 +184,7 @@ func (d *Database) proposeEntries(ctx context.Context) error {
 	// An entry from before a restart must not answer a new proposal. Zero is the ID of empty entries.
 	proposalID := rand.Uint64()>>1 + 1
 	leadership, changed := d.WatchLeadership()
-	timer := watch.NewTimer(0)
+	timer, followsCommit := watch.NewTimer(0), false
 	for isStopped := false; !isStopped; {
 		select {
 		case <-d.proposals.wakeups:
@@ -197,7 +199,7 @@ func (d *Database) proposeEntries(ctx context.Context) error {
 		for d.proposeEntry(proposalID, leadership.Term) {
 			proposalID++
 		}
-		d.proposals.pauseProposals(timer, computeEntryInterval(time.Duration(d.latencies.quorumLatency.Load())))
+		followsCommit = d.proposals.pauseProposals(timer, time.Duration(d.latencies.quorumLatency.Load()), followsCommit)
 	}
 	return nil
 }

@@ -1,0 +1,1 @@
+# The wakeups of a lightly loaded node
