@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 )
 
 const (
@@ -103,6 +104,7 @@ func (p *pendingRead) computeForTurn(r *rowComputation, view *config.View, arena
 		return false
 	}
 	defer c.computations.Release(1)
+	defer threads.ExpandIfSlow(time.Now())
 	for endsAt := min(p.deadline, c.env.Clock.Now().Add(computationTurn)); r.computedCount < len(r.rows) && c.env.Clock.Now() < endsAt; {
 		r.computeRows(view, arena, stepWorkBytes, true)
 	}
