@@ -157,6 +157,8 @@ type publication struct {
 	sentLineage freshness.LineagePoint
 	// hasCaughtUp exempts the frames from the bulk limiter, so they never wait behind a snapshot.
 	hasCaughtUp bool
+	// isSparse says that the latest update was below sparseFrameBytes.
+	isSparse bool
 	// hasWaited is the last result of throttle.
 	hasWaited bool
 }

@@ -80,6 +80,16 @@ func (p *watermarkPacer) observeMoment(moment freshness.Moment, interval time.Du
 	p.latest = moment
 }
 
+// postponeOld applies maxPromptAge.
+func (p *watermarkPacer) postponeOld(pace freshness.Pace, nodeClock clock.Clock) {
+	p.isDue = p.isDue && (pace > freshness.PaceIdle || p.latest.ComputeAge(nodeClock.Now()) < maxPromptAge)
+}
+
+// mayIgnoreChanges reports whether no change can cause a frame before the next watermark or demand.
+func (s *publication) mayIgnoreChanges(planned schedule, requested freshness.Demand) bool {
+	return s.isSparse && s.HasLongLogs && planned.changeInterval == 0 && !requested.IsOpenAt(s.pending.From)
+}
+
 // sendUpdates sends a frame for changes that are due, for a demanded position, for a watermark that is due, and
 // otherwise only to show that the connection works.
 func (s *publication) sendUpdates(ctx context.Context) error {
@@ -88,7 +98,6 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 	// A watermark that is due waits only until firstTickAt.
 	var keepAliveAt, tickAt, firstTickAt time.Time
 	var watermarks watermarkPacer
-	var isSparse bool
 	for pending := &s.pending; ctx.Err() == nil; {
 		watermarkChanged := s.tracker.WatchWatermarks()
 		progress, progressChanged, err := s.watchServedProgress()
@@ -104,9 +113,7 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 		s.forwardPace(probe)
 		planned := s.computeSchedule(probe.pace)
 		watermarks.observeMoment(progress.GetNominalMoment(), planned.watermarkInterval)
-		if watermarks.isDue && probe.pace == freshness.PaceIdle {
-			watermarks.isDue = watermarks.latest.ComputeAge(s.Clock.Now()) < maxPromptAge
-		}
+		watermarks.postponeOld(probe.pace, s.Clock)
 		// Waiting before a frame, and not after one, spares a stream with few changes a wakeup.
 		if watermarks.isDue && firstTickAt.Before(tickAt) {
 			tickAt = firstTickAt
@@ -131,18 +138,19 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 			if err := s.sendProgress(ctx, progress); err != nil {
 				return err
 			}
-			watermarks.isDue, keepAliveAt, isSparse = false, time.Now().Add(keepAliveInterval), byteCount < sparseFrameBytes
+			watermarks.isDue, keepAliveAt = false, time.Now().Add(keepAliveInterval)
 		}
-		if hasAdvanced && !isBehind {
+		if isBehind {
+			continue
+		}
+		if hasAdvanced {
 			firstTickAt = time.Now().Add(watch.ComputeTickDelay(s.Name, frameInterval))
 			tickAt = time.Now().Add(watch.ComputeTickDelay(s.Name, planned.selectTick(byteCount > 0)))
 		}
-		if isSparse && s.HasLongLogs && planned.changeInterval == 0 && !requested.IsOpenAt(pending.From) {
+		if s.mayIgnoreChanges(planned, requested) {
 			progressChanged = watermarkChanged
 		}
-		if !isBehind {
-			waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)
-		}
+		waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)
 	}
 	return ctx.Err()
 }
@@ -157,6 +165,7 @@ func (s *publication) watchServedProgress() (*freshness.Progress, <-chan struct{
 
 // sendProgress sends the pending changes with the watermarks of progress.
 func (s *publication) sendProgress(ctx context.Context, progress *freshness.Progress) error {
+	s.isSparse = len(s.pending.Changes) < sparseFrameBytes
 	// A stream that lacks bandwidth repeats a watermark until it has reached it, so its subscriber measures the lag.
 	holdsWatermark := s.pending.Through < progress.Position && s.throttle != nil && s.watermark.Index > s.pending.From
 	if !holdsWatermark {

@@ -215,14 +215,18 @@ func (n *Node) submitWrite() bool {
 	return false
 }
 
+// yieldToReplies precedes a sync, which can hold the only scheduler thread. A follower's is more urgent.
+func (n *Node) yieldToReplies() {
+	if n.status.Load().IsLeader {
+		runtime.Gosched()
+	}
+}
+
 func (n *Node) runWriter() {
 	for {
 		select {
 		case batch := <-n.writes.batches:
-			if n.status.Load().IsLeader {
-				// The sync can hold the only scheduler thread, and the replies of the previous entry are runnable.
-				runtime.Gosched()
-			}
+			n.yieldToReplies()
 			start := time.Now()
 			if batch.declarations != nil {
 				if err := atomicfile.WriteJSON(n.env.FileSystem, n.getDataPath(declarationsFileName), batch.declarations); err != nil {
