@@ -145,6 +145,7 @@ func printConfig(cfg *config.Config) error {
 	printLine("escalation.max_bypass_bandwidth\t%s per second", humanize.IBytes(uint64(cfg.Escalation.MaxBypassBandwidth)))
 	printLine("cache.max_memory\t%s", humanize.IBytes(uint64(cfg.Cache.MaxMemory)))
 	printLine("cache.delivery_reserve\t%s", yamlfile.FormatDuration(cfg.Cache.DeliveryReserve))
+	printLine("cache.coalescing_delay\t%gms", 1000*cfg.Cache.GetCoalescingDelay().Seconds())
 	printLine("storage.cache_memory\t%s", humanize.IBytes(uint64(cfg.Storage.CacheMemory)))
 	if slices.ContainsFunc(cfg.Tables, func(t *config.Table) bool { return t.View != nil && t.View.AwaitsColumns }) {
 		printLine("\nThe types in the views are not checked; `freshpath postgres check` does that.")

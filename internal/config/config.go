@@ -99,6 +99,19 @@ type Cache struct {
 	MaxMemory int64
 	// DeliveryReserve is the part of a budget that Redis and HTTP replies keep for their delivery.
 	DeliveryReserve time.Duration
+	// CoalescingDelay is nil unless the file sets it. Use GetCoalescingDelay.
+	CoalescingDelay *time.Duration
+}
+
+// defaultCoalescingDelay is not in default.yaml, whose keys must be valid under every cluster version.
+const defaultCoalescingDelay = 500 * time.Microsecond
+
+// GetCoalescingDelay returns how long a request may wait to share a wakeup with those of other connections.
+func (c *Cache) GetCoalescingDelay() time.Duration {
+	if c.CoalescingDelay == nil {
+		return defaultCoalescingDelay
+	}
+	return *c.CoalescingDelay
 }
 
 // Builder configures each view builder.

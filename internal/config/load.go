@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	minCacheMemory        = 64 << 10
-	maxEscalationRate     = 100_000_000
-	maxDeliveryReserve    = time.Minute
+	minCacheMemory     = 64 << 10
+	maxEscalationRate  = 100_000_000
+	maxDeliveryReserve = time.Minute
+	// maxCoalescingDelay is well below the queueing delay at which a cache defers reads.
+	maxCoalescingDelay    = 2 * time.Millisecond
 	minBuilderMemory      = 1 << 20
 	minStorageCacheMemory = 1 << 20
 )
@@ -165,12 +167,15 @@ func (e *Escalation) applyField(field yamlfile.Field) {
 }
 
 func (c *Cache) applyField(field yamlfile.Field) {
-	fields := field.GetMapping("max_memory", "delivery_reserve")
+	fields := field.GetMapping("max_memory", "delivery_reserve", "coalescing_delay")
 	c.MaxMemory = fields["max_memory"].ParseSize(c.MaxMemory)
 	if fields["max_memory"].IsSet() && c.MaxMemory < minCacheMemory {
 		fields["max_memory"].Fail("%d bytes is below the minimum of 64KiB; a plain integer is bytes", c.MaxMemory)
 	}
 	c.DeliveryReserve = fields["delivery_reserve"].ParseDuration(c.DeliveryReserve, 0, maxDeliveryReserve)
+	if delay := fields["coalescing_delay"]; delay.IsSet() {
+		c.CoalescingDelay = new(delay.ParseDuration(0, 0, maxCoalescingDelay))
+	}
 }
 
 func (b *Builder) applyField(field yamlfile.Field) {

@@ -159,6 +159,10 @@ func (c *Change) replaceConfig(previous, next *Document) error {
 
 // checkConfigSyntax refuses a configuration that a binary whose newest version is clusterVersion cannot parse.
 func checkConfigSyntax(cfg *config.Config, clusterVersion version.Cluster) error {
+	if clusterVersion < version.Ranges && cfg.Cache.CoalescingDelay != nil {
+		return fmt.Errorf("cache.coalescing_delay needs cluster version %d; first run `freshpath cluster finalize`",
+			version.Ranges)
+	}
 	for _, table := range cfg.Tables {
 		if view := table.View; clusterVersion == version.Initial && view != nil && !view.IsUntyped && view.SplitsAtFirst() {
 			return fmt.Errorf("view %s has `split`, which needs cluster version %d; "+

@@ -221,14 +221,17 @@ func TestSplitNeedsFinalizedUpgrade(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestOrderByNeedsFinalizedUpgrade(t *testing.T) {
-	change := Change{IsForced: true, ConfigText: new("paths: {all: {tables: [t, v], budget: 5s}}\n" +
-		"views: {v: {from: 't:<id>', order_by: [{by: id}], key: 'v:all'}}")}
-	document := newDocument()
-	document.ClusterVersion = version.Partitions
-	_, err := change.applyTo(document, testVoters)
-	require.ErrorContains(t, err, "first run `freshpath cluster finalize`")
-	document.ClusterVersion = version.Ranges
-	_, err = change.applyTo(document, testVoters)
-	require.NoError(t, err)
+func TestRangesSyntaxNeedsFinalizedUpgrade(t *testing.T) {
+	for _, text := range []string{
+		"paths: {all: {tables: [t, v], budget: 5s}}\nviews: {v: {from: 't:<id>', order_by: [{by: id}], key: 'v:all'}}",
+		"cache: {coalescing_delay: 0}",
+	} {
+		change, document := Change{IsForced: true, ConfigText: &text}, newDocument()
+		document.ClusterVersion = version.Partitions
+		_, err := change.applyTo(document, testVoters)
+		require.ErrorContains(t, err, "first run `freshpath cluster finalize`")
+		document.ClusterVersion = version.Ranges
+		_, err = change.applyTo(document, testVoters)
+		require.NoError(t, err)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -90,7 +91,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	defer watching.Wait()
 	watching.Go(func() { s.watchAssignments(ctx) })
 	swept := delivery.NewListener(listener, s.env.Clock, s.startedAt, &s.env.ReplyMemory, s.countDrop)
-	swept.NodeName, swept.Loops = s.env.Self.Name, new(eventloop.Group)
+	getMaxDelay := func() time.Duration { return s.env.Config.Load().Cache.GetCoalescingDelay() }
+	swept.NodeName, swept.Loops = s.env.Self.Name, &eventloop.Group{GetMaxDelay: getMaxDelay}
 	wire.AcceptConnections(ctx, swept, s.connections, s.serveSocket)
 }
 

@@ -24,6 +24,9 @@ var origin = time.Now()
 // Group runs as few loops as its load needs, and at most one for each processor. Its zero value is ready for use. The
 // loops end with the last socket.
 type Group struct {
+	// GetMaxDelay, if set before the first Adopt, returns how long an event of a sparse socket may wait for others.
+	GetMaxDelay func() time.Duration
+
 	// sockets is indexed by descriptor. An event for a closed one finds nil, or another socket that ignores it.
 	sockets atomic.Pointer[[]atomic.Pointer[Socket]]
 	// activeCount is the number of loops over which the sockets are spread.
@@ -77,9 +80,12 @@ func (g *Group) addSocket(s *Socket) error {
 			return err
 		}
 	}
-	s.id, s.loop = g.lastID, g.loops[0].Load()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.id = g.lastID
 	sockets[s.descriptor].Store(s)
-	return s.loop.addSocket(s)
+	first := g.loops[0].Load()
+	return first.moveSocket(s, first.descriptor)
 }
 
 // removeSocket precedes the close of its descriptor.
@@ -139,11 +145,14 @@ func (g *Group) balanceLoops(now time.Duration) {
 	}
 }
 
-// rebalanceSocket runs on the loop of s, which holds a reference to it.
+// rebalanceSocket runs on the loop of s, which is open and locked. A socket returns from the coalescer at its next event.
 func (g *Group) rebalanceSocket(s *Socket) {
-	// The addition raises an event for whatever is ready.
-	if next := g.loops[s.id%g.activeCount.Load()].Load(); next != s.loop && next.addSocket(s) == nil {
-		_ = unix.EpollCtl(s.loop.descriptor, unix.EPOLL_CTL_DEL, s.descriptor, nil)
-		s.loop = next
+	next := g.loops[s.id%g.activeCount.Load()].Load()
+	descriptor := next.descriptor
+	if next == s.loop && next.coalescer.interval > 0 && !s.gaps.isRapid {
+		descriptor = next.coalescer.descriptor
+	}
+	if descriptor != s.pollDescriptor {
+		_ = next.moveSocket(s, descriptor) // After a failure s stays where it is.
 	}
 }

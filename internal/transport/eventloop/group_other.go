@@ -2,10 +2,13 @@
 
 package eventloop
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // Group has no loops outside Linux.
-type Group struct{}
+type Group struct{ GetMaxDelay func() time.Duration }
 
 // Adopt returns tcp.
 func (*Group) Adopt(tcp *net.TCPConn) net.Conn { return tcp }

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -20,8 +21,8 @@ const (
 
 	endEvents    = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	socketEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
-	// resumeEvent stands in place of a socket's descriptor.
-	resumeEvent = -1
+	// These stand in place of a socket's descriptor. sparseEvent is that of both descriptors of the coalescer.
+	resumeEvent, sparseEvent = -1, -2
 )
 
 // loop is an epoll instance that is itself in the runtime's poller. It ends when file is closed.
@@ -36,6 +37,7 @@ type loop struct {
 	// All input from soleSince on was that of the socket soleID.
 	soleID    uint32
 	soleSince time.Duration
+	coalescer coalescer
 }
 
 // recordInput returns for how long no other socket than s has had input.
@@ -53,24 +55,44 @@ func newLoop() (_ *loop, err error) {
 	}
 	_ = unix.SetNonblock(l.descriptor, true) // NewFile polls only such a descriptor.
 	l.file = os.NewFile(uintptr(l.descriptor), "epoll")
+	c := &l.coalescer
+	var errs [3]error
+	l.resumeDescriptor, errs[0] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	c.descriptor, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	c.timerDescriptor, errs[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	// A deadline fails if the runtime could not add the file to its poller.
-	if err = l.file.SetDeadline(time.Time{}); err == nil {
-		l.resumeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	err = cmp.Or(cmp.Or(errs[:]...), l.file.SetDeadline(time.Time{}), l.watchDescriptor(l.resumeDescriptor, resumeEvent),
+		l.watchDescriptor(c.descriptor, sparseEvent), l.watchDescriptor(c.timerDescriptor, sparseEvent))
+	if err != nil {
+		l.closeDescriptors()
+		_ = l.file.Close()
+		return nil, err
 	}
-	if err == nil {
-		event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: resumeEvent}
-		if err = unix.EpollCtl(l.descriptor, unix.EPOLL_CTL_ADD, l.resumeDescriptor, event); err == nil {
-			return l, nil
-		}
-		_ = unix.Close(l.resumeDescriptor)
-	}
-	_ = l.file.Close()
-	return nil, err
+	return l, nil
 }
 
-func (l *loop) addSocket(s *Socket) error {
+func (l *loop) watchDescriptor(descriptor int, name int32) error {
+	event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: name}
+	return unix.EpollCtl(l.descriptor, unix.EPOLL_CTL_ADD, descriptor, event)
+}
+
+// closeDescriptors leaves file open. A descriptor that could not be created is -1.
+func (l *loop) closeDescriptors() {
+	_, _, _ = unix.Close(l.resumeDescriptor), unix.Close(l.coalescer.descriptor), unix.Close(l.coalescer.timerDescriptor)
+}
+
+// moveSocket makes the epoll instance with descriptor, which is one of l, the only one of s. The addition raises an
+// event for whatever is ready.
+func (l *loop) moveSocket(s *Socket, descriptor int) error {
 	event := &unix.EpollEvent{Events: socketEvents, Fd: int32(s.descriptor)}
-	return unix.EpollCtl(l.descriptor, unix.EPOLL_CTL_ADD, s.descriptor, event)
+	if err := unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, s.descriptor, event); err != nil {
+		return err
+	}
+	if s.loop != nil {
+		_ = unix.EpollCtl(s.pollDescriptor, unix.EPOLL_CTL_DEL, s.descriptor, nil)
+	}
+	s.loop, s.pollDescriptor = l, descriptor
+	return nil
 }
 
 func (l *loop) run(g *Group) {
@@ -88,33 +110,49 @@ func (l *loop) run(g *Group) {
 		}
 		return false
 	})
-	_ = unix.Close(l.resumeDescriptor)
+	l.closeDescriptors()
 }
 
 // runRound reports whether more events can be waiting.
-func (l *loop) runRound(g *Group) (isFull bool) {
-	count, _, errno := unix.RawSyscall6(
-		unix.SYS_EPOLL_PWAIT, uintptr(l.descriptor), uintptr(unsafe.Pointer(&l.events)), maxRoundEvents, 0, 0, 0)
-	if errno != 0 {
-		return errno == unix.EINTR
+func (l *loop) runRound(g *Group) (mayHaveMore bool) {
+	events, mayHaveMore := l.pollEvents(l.descriptor)
+	startedAt := time.Since(origin)
+	now, hasSparseEvent := l.handleEvents(g, events, startedAt, false)
+	if hasSparseEvent {
+		now = l.runSparseRound(g, now)
 	}
-	events, sockets := l.events[:count], *g.sockets.Load()
+	l.busyTime.Add(int64(now - startedAt))
+	l.updateInterval(g, now)
+	g.balanceLoops(now)
+	return mayHaveMore
+}
+
+// pollEvents does not wait. Its result is valid until the next call.
+func (l *loop) pollEvents(descriptor int) (events []unix.EpollEvent, mayHaveMore bool) {
+	count, _, errno := unix.RawSyscall6(
+		unix.SYS_EPOLL_PWAIT, uintptr(descriptor), uintptr(unsafe.Pointer(&l.events)), maxRoundEvents, 0, 0, 0)
+	if errno != 0 {
+		return nil, errno == unix.EINTR
+	}
+	return l.events[:count], count == maxRoundEvents
+}
+
+// handleEvents returns the time after the events. acceptsTasks enables Socket.RunAfterRound.
+func (l *loop) handleEvents(
+	g *Group, events []unix.EpollEvent, now time.Duration, acceptsTasks bool,
+) (_ time.Duration, hasSparseEvent bool) {
+	sockets := *g.sockets.Load()
 	for _, event := range events {
-		if event.Fd != resumeEvent {
+		if event.Fd >= 0 {
 			prefetch.Load(sockets[event.Fd].Load())
 		}
 	}
-	startedAt := time.Since(origin)
-	now := startedAt
 	for _, event := range events {
-		if event.Fd == resumeEvent {
-			continue
-		}
-		if s := sockets[event.Fd].Load(); s != nil {
-			now = s.handleEvents(event.Events, l, now)
+		if event.Fd < 0 {
+			hasSparseEvent = hasSparseEvent || event.Fd == sparseEvent
+		} else if s := sockets[event.Fd].Load(); s != nil {
+			now = s.handleEvents(event.Events, l, now, acceptsTasks)
 		}
 	}
-	l.busyTime.Add(int64(now - startedAt))
-	g.balanceLoops(now)
-	return count == maxRoundEvents
+	return now, hasSparseEvent
 }

@@ -39,7 +39,12 @@ type Socket struct {
 	group          *Group
 
 	mutex sync.Mutex
-	loop  *loop
+	// pollDescriptor is the epoll instance of loop that has the socket.
+	loop           *loop
+	pollDescriptor int
+	gaps           gapHistory
+	// roundCoalescer is set during a callback that may call RunAfterRound.
+	roundCoalescer *coalescer
 	// endedAt is the end of the last callback, which duration and isSlow describe.
 	endedAt, duration time.Duration
 	isSlow, isClosed  bool
@@ -69,9 +74,16 @@ func (d *direction) wakeOwner() {
 }
 
 // handleEvents runs on l, and returns the time after it.
-func (s *Socket) handleEvents(events uint32, l *loop, now time.Duration) time.Duration {
+func (s *Socket) handleEvents(events uint32, l *loop, now time.Duration, acceptsTasks bool) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.workingSet.Load()
+	if s.gaps.recordEvent(now, l.coalescer.maxDelay); !s.gaps.isRapid {
+		l.coalescer.eventCount++
+	}
+	if l == s.loop && !s.isClosed {
+		s.group.rebalanceSocket(s)
+	}
 	if events&(unix.EPOLLOUT|endEvents) != 0 {
 		s.output.wakeOwner()
 	}
@@ -84,14 +96,15 @@ func (s *Socket) handleEvents(events uint32, l *loop, now time.Duration) time.Du
 		input.wakeOwner()
 		return now
 	}
-	if s.workingSet.Load(); l == s.loop {
-		s.group.rebalanceSocket(s)
+	if acceptsTasks {
+		s.roundCoalescer = &l.coalescer
 	}
 	// A callback can stop at a short read, so it is repeated for an end that has arrived with input.
 	input.isWaiting, input.hasEvent = false, events&endEvents != 0
 	s.mutex.Unlock()
 	isDone, endedAt := input.attempt(uintptr(s.descriptor)), time.Since(origin)
 	s.mutex.Lock()
+	s.roundCoalescer = nil
 	s.recordCallback(now, endedAt)
 	if input.isWaiting = !isDone && !input.hasEvent; !input.isWaiting {
 		input.wakeups <- isDone

@@ -64,7 +64,7 @@ func (r *responder) endGroup() {
 	r.deferLateCalls()
 	r.answerGroup()
 	if r.asyncReader != nil && r.pendingCount.Load() > 0 {
-		r.asyncReader.SendFills()
+		r.conn.RunAfterRound((*fillTask)(r.connection))
 	}
 	r.isHolding = false
 }
@@ -83,6 +83,11 @@ type connection struct {
 	pendingCount, idleWorkerCount atomic.Int32
 	workers                       sync.WaitGroup
 }
+
+// fillTask lets the misses of several connections share a fill.
+type fillTask connection
+
+func (t *fillTask) RunTask() { t.asyncReader.SendFills() }
 
 // responder answers reads of a connection on one goroutine.
 type responder struct {

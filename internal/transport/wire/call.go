@@ -143,7 +143,7 @@ func (s *callServer) serveGroup() ReceiveStep {
 		}
 		conn.arrivals.endFrame(conn.hasBufferedInput())
 	}
-	if s.endGroup(); !conn.FlushInline() || conn.arrivals.hasBacklog {
+	if s.endGroup(); !conn.postponeFlush() && !conn.FlushInline() || conn.arrivals.hasBacklog {
 		return StepStop
 	}
 	return step

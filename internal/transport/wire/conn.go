@@ -56,6 +56,8 @@ type Conn struct {
 	pacer    *pacer
 	// blockedWrite is the write that FlushInline has left to the reader.
 	blockedWrite directWrite
+	// rounds is nil unless an event loop polls the socket. It belongs to the reader.
+	rounds roundScheduler
 
 	mutex sync.Mutex
 	// output is held only while it has frames. outputBuffer takes it back to its pool.

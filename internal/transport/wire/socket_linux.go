@@ -171,6 +171,7 @@ func (s *rawSocket) ReceiveInput(receiver Receiver, turns *memory.Turns) error {
 		set := conn.workingSet
 		set.Add(s)
 		polled.SetWorkingSet(&set)
+		conn.rounds = polled
 	}
 	for {
 		s.isInterrupted = false

@@ -1,0 +1,126 @@
+package eventloop
+
+import (
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// journal/wakeup-coalescing.md has the measurements behind these values.
+const (
+	// A loop starts to coalesce at startEventCount events of sparse sockets in each interval, on average over
+	// rateWindow, and stops below stopEventCount.
+	startEventCount, stopEventCount = 2.0, 1.5
+	rateWindow                      = 20 * time.Millisecond
+	// A gap between two events of a socket is short if it is below shortGapIntervals. Each short gap raises the socket's
+	// score, and each other lowers it. The socket is rapid from maxGapScore on, until the score is zero again.
+	shortGapIntervals = 8
+	maxGapScore       = 6
+)
+
+// coalescer lets the events of sparse sockets share one wakeup of their loop in each interval. Those sockets are in an
+// epoll instance of their own, which the loop's instance watches only while the timer is not in use.
+type coalescer struct {
+	descriptor, timerDescriptor int
+	// interval is zero while the loop does not coalesce. maxDelay is that of the Group.
+	interval, maxDelay time.Duration
+	// eventCount is that of sparse sockets since windowStartedAt.
+	eventCount      int
+	windowStartedAt time.Duration
+	// urgentTasks and then tasks follow the current round.
+	urgentTasks, tasks []Task
+}
+
+// gapHistory tells a rapid socket, whose client may be waiting for each reply in turn, from a sparse one.
+type gapHistory struct {
+	lastEventAt time.Duration
+	score       int8
+	isRapid     bool
+}
+
+func (h *gapHistory) recordEvent(now, maxDelay time.Duration) {
+	if now-h.lastEventAt < shortGapIntervals*maxDelay {
+		h.score = min(h.score+1, maxGapScore)
+	} else {
+		h.score = max(h.score-1, 0)
+	}
+	h.lastEventAt, h.isRapid = now, h.score == maxGapScore || h.isRapid && h.score > 0
+}
+
+// selectInterval ends a rateWindow.
+func (c *coalescer) selectInterval(now, maxDelay time.Duration) time.Duration {
+	eventsPerInterval := float64(c.eventCount) * float64(maxDelay) / float64(now-c.windowStartedAt)
+	c.eventCount, c.windowStartedAt, c.maxDelay = 0, now, maxDelay
+	if eventsPerInterval >= startEventCount || c.interval > 0 && eventsPerInterval >= stopEventCount {
+		return maxDelay
+	}
+	return 0
+}
+
+// updateInterval follows each round.
+func (l *loop) updateInterval(g *Group, now time.Duration) {
+	c := &l.coalescer
+	if now-c.windowStartedAt < rateWindow || g.GetMaxDelay == nil {
+		return
+	}
+	interval := c.selectInterval(now, g.GetMaxDelay())
+	if (interval > 0) != (c.interval > 0) {
+		event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: sparseEvent}
+		if interval > 0 {
+			event.Events = unix.EPOLLET
+		}
+		// The change raises an event for whatever is ready.
+		if unix.EpollCtl(l.descriptor, unix.EPOLL_CTL_MOD, c.descriptor, event) != nil {
+			return
+		}
+		c.setTimer(interval)
+	}
+	c.interval = interval
+}
+
+// setTimer raises a sparseEvent after delay, or at once if that is not positive.
+func (c *coalescer) setTimer(delay time.Duration) {
+	timeout := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(1, delay)))}
+	// It fails only for an invalid argument.
+	_, _, _ = unix.RawSyscall6(
+		unix.SYS_TIMERFD_SETTIME, uintptr(c.timerDescriptor), 0, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+}
+
+// runSparseRound follows a sparseEvent.
+func (l *loop) runSparseRound(g *Group, startedAt time.Duration) (now time.Duration) {
+	c := &l.coalescer
+	events, mayHaveMore := l.pollEvents(c.descriptor)
+	if now, _ = l.handleEvents(g, events, startedAt, len(events) > 1); len(c.urgentTasks)+len(c.tasks) > 0 {
+		c.urgentTasks, c.tasks = runTasks(c.urgentTasks), runTasks(c.tasks)
+		now = time.Since(origin)
+	}
+	if mayHaveMore {
+		c.setTimer(0)
+	} else if c.interval > 0 {
+		c.setTimer(startedAt + c.interval - now)
+	}
+	return now
+}
+
+func runTasks(tasks []Task) (emptied []Task) {
+	for _, task := range tasks {
+		task.RunTask()
+	}
+	clear(tasks)
+	return tasks[:0]
+}
+
+// RunAfterRound postpones task until the loop has handled the other sockets whose events it has coalesced, or reports
+// false if there are none. Urgent tasks run first. Only a callback of Read may call it.
+func (s *Socket) RunAfterRound(task Task, isUrgent bool) (isPostponed bool) {
+	switch c := s.roundCoalescer; {
+	case c == nil:
+		return false
+	case isUrgent:
+		c.urgentTasks = append(c.urgentTasks, task)
+	default:
+		c.tasks = append(c.tasks, task)
+	}
+	return true
+}
