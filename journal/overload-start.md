@@ -28,6 +28,7 @@ The parts of a row were not measured apart.
 | The last protected rank is demoted at 20 ms like the others | Where receiving costs 30% of a read, 380 of its reads were refused while its queue drained slowly (`controller_test.go`). At 150 ms none is. |
 | A probe before another region is used | The p99 of the first 2 s fell from 268 to 115 ms at twice the capacity, and from 282 to 157 ms at 1.3 times (model, three regions). The first hedge to a region waits one more round trip. |
 | Hedges of the backlog are refused first | A caller waited for its hedge after the first refusal. The slowest refusal was over 850 ms in 7 of 8 runs, and is under 800 ms in 24 of 24 (model). |
+| The delay is measured every 25 or 15 ms instead of 50 | The p99 of the first 2 s fell from 99 to 57 ms with either (model). At 25 ms a burst of pipelines was refused, and repeated stalls gave a delay of 916 ms instead of 220. Not kept. |
 | Refusals sooner than 600 ms | Not tried. [That refuses a fixed set of callers](admission.md#newest-first). |
 
 ## The scenario

@@ -69,9 +69,9 @@ func (d *Dataset) CopyPartition(request partition.Request) (*partition.Transfer,
 		BlockedViews: statuses.streamed.views.ComputeUnion(statuses.reported.views),
 	}
 	d.store.Unlock()
-	sortedRows, absentFrom := snapshot.SortRows()
-	for row := range sortedRows {
-		if resolved := *row; resolved.Resolve(status.row) {
+	absentFrom := snapshot.AbsentFrom
+	for row := range snapshot.IterateRows {
+		if resolved := *row; !row.IsDeleted && resolved.Resolve(status.row) {
 			transfer.AddRow(&resolved)
 		} else {
 			absentFrom = max(absentFrom, resolved.Version)

@@ -75,14 +75,15 @@ func (d *dataset) getLabel() string {
 // followStream starts where the fills come from, so that the window covers them even if they lag.
 func (d *dataset) followStream() {
 	d.cache.startGoroutine(d.serveFloorQueue)
-	position := d.measureUpstreams(startTimeout)
+	sink, position := d.openPartitionFile(d.feed, d.measureUpstreams(startTimeout))
+	defer sink.closeFile()
 	d.rows.StartGeneration(position)
 	d.feed.SkipTo(position)
 	d.rows.Tracker.Advance(position, freshness.Watermark{})
 	d.cache.startGoroutine(d.trimWindow)
 	d.cache.startGoroutine(d.choosePartitions)
 	follower := streaming.NewFollower(d.cache.env, d.cache.pool, stream.FollowerOptions{
-		Request: d.request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, Sink: d.feed,
+		Request: d.request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, Sink: sink,
 		Tracker: d.rows.Tracker,
 	})
 	d.follower.Store(follower)

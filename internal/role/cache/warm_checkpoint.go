@@ -60,16 +60,20 @@ func (l *layout) listCheckpointNodes() []topology.Node {
 	return nodes[:min(len(nodes), maxCheckpointNodeCount)]
 }
 
-// checkpointer saves the names of the cache's entries on a replica.
+// checkpointer saves the names of the cache's entries on a replica, and its partitions on its own disk.
 type checkpointer struct {
 	cache *Cache
 	// saved is the state of the store at the last checkpoint.
-	saved rowcache.Statistics
+	saved      rowcache.Statistics
+	partitions partitionSaver
 }
 
 // saveCheckpoint does nothing while the entries have hardly changed. It returns the delay before the next call.
 func (p *checkpointer) saveCheckpoint(ctx context.Context) time.Duration {
 	env, current := p.cache.env, p.cache.layout.Load()
+	if err := p.partitions.savePartitions(current.getBaseDataset()); err != nil {
+		env.Logger.Warn("cannot save the partitions, so a restart will load them from the replicas", "error", err)
+	}
 	statistics := current.store.GetStatistics()
 	newEntryCount := statistics.EntryCount + statistics.EvictionCount - p.saved.EntryCount - p.saved.EvictionCount
 	if newEntryCount <= statistics.EntryCount/checkpointChangeDivisor &&

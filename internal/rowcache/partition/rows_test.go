@@ -79,15 +79,20 @@ func TestRowsMatchModel(t *testing.T) {
 				t.Fatalf("seed=%d index=%d key=%s entry=%+v, last change=%d", seed, index, key, entry, lastChanges[key])
 			}
 		}
-		sortedRows, absentFrom := current.Load().CopySnapshot().SortRows()
+		snapshot := current.Load().CopySnapshot()
+		absentFrom := snapshot.AbsentFrom
 		var keys []string
 		var size Size
-		for row := range sortedRows {
+		for row := range snapshot.IterateRows {
+			if row.IsDeleted {
+				absentFrom = max(absentFrom, row.Version)
+				continue
+			}
 			keys = append(keys, testPrefix+string(row.Suffix))
 			size.AddRow(row)
 			require.Equal(t, values[keys[len(keys)-1]], row.Value)
 		}
-		require.Equal(t, slices.Sorted(maps.Keys(values)), keys)
+		require.Equal(t, slices.Sorted(maps.Keys(values)), slices.Sorted(slices.Values(keys)))
 		for key, index := range lastChanges {
 			require.True(t, values[key] != nil || index <= absentFrom, key)
 		}
