@@ -3,12 +3,13 @@ package eventloop
 import (
 	"cmp"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	// maxLoadPercent, and falls by one if the others would then have less than minLoadPercent.
 	balanceInterval                = 20 * time.Millisecond
 	minLoadPercent, maxLoadPercent = 50, 75
+	// A process on one thread keeps it up to this load, because the others cost wakeups for a whole second.
+	maxSoleThreadLoadPercent = 90
 )
 
 var origin = time.Now()
@@ -137,9 +140,9 @@ func (g *Group) balanceLoops(now time.Duration) {
 	}
 	switch count := int(g.activeCount.Load()); {
 	case count == 0:
-	case highestPercent > maxLoadPercent:
+	case highestPercent > maxLoadPercent && (threads.IsBusy() || highestPercent > maxSoleThreadLoadPercent):
 		// A failure leaves the count as it is.
-		_ = g.activateLoopsLocked(min(2*count, runtime.GOMAXPROCS(0), maxLoopCount))
+		_ = g.activateLoopsLocked(min(2*count, threads.Expand(), maxLoopCount))
 	case totalPercent < (count-1)*minLoadPercent:
 		g.activeCount.Store(uint32(count - 1))
 	}
