@@ -1,0 +1,50 @@
+# Coalescing the wakeups of a cache
+
+## Problem
+In the fleet shape a cache took 58 µs a request, of which the lookups were 3. It made 0.45 context switches a request. A
+virtual core that has slept has little of the process in its caches, and each timer or wakeup costs an exit to the host.
+
+## Roofline
+A server in C with 1,000 connections and 10,000 requests/s reads 260 B, runs AES-GCM in both directions, and writes 1,400
+constant bytes. On a busy machine, where a cache took 55 to 60 µs, three runs of each:
+
+| wait between rounds | µs a request |
+| --- | --- |
+| none | 35, 36, 38 |
+| 0.25 ms | 39, 35, 38 |
+| 0.5 ms | 35, 21, 32 |
+| 1 ms | 31, 28, 31 |
+
+Two thirds of that is `send`, because on loopback the sender also runs the client's receive path. A quarter is the
+interrupt that wakes the client. Reno in place of BBR changed nothing. So three times cd0fa5f, which leaves a cache about
+28 µs, is the cost of an echo server on these machines.
+
+## Options
+One cluster of the fleet shape on 32 quiet cores (AMD EPYC) changed its mode every 2 s. Cells are medians of four turns,
+in two runs. In the second, the connections for fills were on the loops too. The latency includes the generator's timer.
+
+| the loaded caches | millicores | switches a second | replica | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Two threads, waiting in the runtime's poller | 1,393, 1,332 | 9,200 | 149, 142 | 0.63 | 2.4, 2.6 |
+| Two threads, the loop blocks in its own `epoll_wait` | 1,321, 1,238 | 9,400 | 159, 139 | 0.58 | 2.3, 2.4 |
+| The same, 0.5 ms of sleep, writes last | 1,216, 1,122 | 7,600 | 149, 120 | 1.03 | 2.6, 3.1 |
+| One thread | 1,170, 1,196 | 5,700 | 145, 157 | 0.45 | 2.0, 2.1 |
+| One thread, writes last | 1,177, 1,163 | 5,700 | 145, 152 | 0.47 | 2.0, 2.0 |
+| One thread, 0.25 ms of sleep, writes last | 1,168, 1,139 | 5,000 | 131, 130 | 0.69 | 2.3, 2.0 |
+| One thread, 0.5 ms of sleep | 1,095, 1,053 | 3,800 | 120, 119 | 0.81 | 2.8, 2.4 |
+| One thread, 0.5 ms of sleep, writes last | 1,048, 1,031 | 4,000 | 120, 122 | 0.96 | 2.8, 2.5 |
+| **One thread, a `timerfd` of 0.5 ms, writes last** | 1,098, 1,097 | 4,400 | 128, 124 | 0.95 | 2.6, 2.4 |
+| One thread, 1 ms of sleep, writes last | 973, 922 | 2,900 | 105, 107 | 1.48 | 5.5, 3.4 |
+
+- A sleep on the only thread also delays fills, streams and every other client. The timer costs 5% more, and delays only
+  the sockets that are chosen for it.
+- Half a millisecond is the longest wait that keeps the p99. `cache.coalescing_delay` sets another.
+- A loop that keeps its thread, and fills on the loops, gain 4 to 10% with two threads, and nothing with one. They were not kept.
+
+## Design
+A client that sends its next request after each reply would fall from thousands of calls a second to 2,000, and the load
+would stay too low to end the waiting. So the choice is made for each socket, by the gaps between its requests. Sparse
+sockets move to a second epoll instance, which the loop polls on the timer. The loop does so only while at least two of
+their requests arrive in each interval. A saturated loop finds its timer due, and never waits.
+
+The misses of such a round share one fill. It is sent before the replies, so the replica works while they are written.
