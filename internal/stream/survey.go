@@ -16,6 +16,8 @@ const (
 	minPollInterval = 25 * time.Millisecond
 	pollInterval    = 100 * time.Millisecond
 	maxPollInterval = time.Second
+	// idlePollInterval replaces that at freshness.PaceIdle, once no candidate has proved better.
+	idlePollInterval = 2 * maxPollInterval
 	// surveyTimeout is how long a decision that needs every candidate's status waits for one.
 	surveyTimeout = 500 * time.Millisecond
 	// failureBackoff excludes a candidate whose subscription has just failed.
@@ -136,9 +138,9 @@ func (s *selector) isSurveyComplete() bool {
 	})
 }
 
-// mayBeYoung is false for a candidate that lagged at its last reply, and for one that is not polled.
-func (s *selector) mayBeYoung(o *observation) bool {
-	return s.mayPoll(o) && (o.wasYoung || o.replyCount == 0)
+// mayBeBetter is false for a candidate that is not polled, or that lagged at its last reply and had no later change.
+func (s *selector) mayBeBetter(o *observation) bool {
+	return s.mayPoll(o) && (o.wasYoung || o.replyCount == 0 || o.Position > s.position)
 }
 
 func (s *selector) computePollInterval() time.Duration {
@@ -151,8 +153,8 @@ func (s *selector) computePollInterval() time.Duration {
 	case (s.current == nil || !s.gapSince.IsZero()) && !s.isSurveyComplete():
 		return minPollInterval
 	case s.current != nil && s.current.rank == 0 && !s.isSilent && s.gapSince.IsZero():
-		if s.isIdle && s.isSurveyComplete() && !slices.ContainsFunc(s.observations, s.mayBeYoung) {
-			return maxPollInterval
+		if s.isIdle && s.isSurveyComplete() && !slices.ContainsFunc(s.observations, s.mayBeBetter) {
+			return idlePollInterval
 		}
 		limit = min(max(s.computeAge(s.current)/4, pollInterval), maxPollInterval)
 	}
