@@ -17,6 +17,7 @@ const (
 	defaultReadTimeout   = 2500 * time.Millisecond
 	defaultCommitTimeout = 5 * time.Second
 	defaultHedgeDelay    = 20 * time.Millisecond
+	defaultReplicaBytes  = 256 << 20
 )
 
 // Options configure a Client. Only Addresses is required.
@@ -41,6 +42,8 @@ type Options struct {
 	// then up to a whole budget old, not about 100 ms. Turn it on for hot keys on paths with long
 	// budgets, read by sessions that are new or pause between reads (journal/client-local-cache.md).
 	LocalCacheBytes int64
+	// ReplicaBytes bounds the rows that Client.Replicate keeps. The default is 256 MiB.
+	ReplicaBytes int64
 	// TLSConfig is required by a secured cluster. Its RootCAs hold the cluster's ca.crt.
 	TLSConfig *tls.Config
 	// Token is that of a credential. It needs TLSConfig.
@@ -58,6 +61,7 @@ type Client struct {
 	// localCache is nil without Options.LocalCacheBytes.
 	localCache *client.LocalCache
 	openReads  client.OpenReads
+	replicas   client.Replicas
 
 	secondRoundCount, noSnapshotCount atomic.Int64
 }
@@ -71,8 +75,9 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		return nil, fmt.Errorf("%w: ReadTimeout=%v CommitTimeout=%v HedgeDelay=%v: expected no negative duration and CommitTimeout <= %v",
 			ErrInvalid, options.ReadTimeout, options.CommitTimeout, options.HedgeDelay, client.MaxCommitTimeout)
 	}
-	if options.LocalCacheBytes < 0 {
-		return nil, fmt.Errorf("%w: LocalCacheBytes=%d must not be negative", ErrInvalid, options.LocalCacheBytes)
+	if min(options.LocalCacheBytes, options.ReplicaBytes) < 0 {
+		return nil, fmt.Errorf("%w: LocalCacheBytes=%d and ReplicaBytes=%d must not be negative",
+			ErrInvalid, options.LocalCacheBytes, options.ReplicaBytes)
 	}
 	if options.Token != "" && options.TLSConfig == nil {
 		return nil, fmt.Errorf("%w: Options.Token needs Options.TLSConfig, because a token is sent only over TLS", ErrInvalid)
@@ -93,6 +98,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		options: options, clock: clock.FromContext(ctx),
 		router: router, committer: client.NewCommitter(router, options.CommitTimeout),
 	}
+	c.replicas.Initialize(router, cmp.Or(options.ReplicaBytes, defaultReplicaBytes))
 	if options.LocalCacheBytes > 0 {
 		c.localCache = client.NewLocalCache(options.LocalCacheBytes)
 	}
@@ -101,6 +107,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 
 // Close ends every connection. Later reads are refused and later commits are unavailable.
 func (c *Client) Close() error {
+	c.replicas.Close()
 	c.router.Close()
 	return nil
 }
@@ -115,11 +122,16 @@ type Statistics struct {
 	SecondRoundCount int64
 	// NoSnapshotCount counts those of them that still had keys refused with RefusalNoSnapshot.
 	NoSnapshotCount int64
+	// ReplicatedPrefixCount and ReplicatedBytes describe what Replicate keeps now. ReplicaReadCount counts the reads
+	// that have needed no network for it.
+	ReplicatedPrefixCount, ReplicatedBytes, ReplicaReadCount int64
 }
 
 // GetStatistics returns the client's counters.
 func (c *Client) GetStatistics() Statistics {
+	prefixCount, byteCount, readCount := c.replicas.GetStatistics()
 	return Statistics{
+		ReplicatedPrefixCount: prefixCount, ReplicatedBytes: byteCount, ReplicaReadCount: readCount,
 		RequestCount: c.router.Pool.RetryBudget.GetRequestCount(), RetryCount: c.router.Pool.RetryBudget.GetRetryCount(),
 		SecondRoundCount: c.secondRoundCount.Load(), NoSnapshotCount: c.noSnapshotCount.Load(),
 	}

@@ -139,7 +139,9 @@ func (s *Session) readPage(ctx context.Context, state *readState, query *paging.
 	// The routes can have been replaced since the prefix and the cursor were resolved.
 	item := &state.batch.Items[0]
 	state.tables[0], item.DefinitionID, item.Floor = table, table.DefinitionID, max(item.Floor, cursorFloor)
-	c.router.ReadGroups(ctx, &state.batch, state.groups, false)
+	if !c.replicas.HasPrefixes() || !s.readReplicaPage(state, item) {
+		c.router.ReadGroups(ctx, &state.batch, state.groups, false)
+	}
 	var results [1]Result
 	keys[0] = string(query.Prefix)
 	if err := cmp.Or(s.finishRead(ctx, state, keys, results[:]), results[0].Err); err != nil {

@@ -53,15 +53,6 @@ func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, r
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	s.floors.Router.PrefetchRoutes()
-	defer c.openReads.EndRead()
-	if !c.openReads.AdmitRead(c.router, keys) {
-		for i := range results {
-			results[i] = Result{Err: errOpenReads}
-		}
-		return nil
-	}
-	c.router.SampleRead(keys)
 	var option ReadOption
 	for _, next := range options {
 		option = option.mergeWith(next)
@@ -71,6 +62,18 @@ func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, r
 	if buffer != nil {
 		state, replyBuffer = &buffer.state, &buffer.reply
 	}
+	if c.replicas.HasPrefixes() && s.readReplicas(keys, results, option, replyBuffer) {
+		return nil
+	}
+	s.floors.Router.PrefetchRoutes()
+	defer c.openReads.EndRead()
+	if !c.openReads.AdmitRead(c.router, keys) {
+		for i := range results {
+			results[i] = Result{Err: errOpenReads}
+		}
+		return nil
+	}
+	c.router.SampleRead(keys)
 	if isDone, err := s.readDirectly(ctx, keys, results, option, replyBuffer); isDone {
 		return err
 	}

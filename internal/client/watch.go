@@ -29,6 +29,8 @@ const (
 	minWatchDelay, maxWatchDelay = 100 * time.Millisecond, 2 * time.Second
 )
 
+var errClosed = fmt.Errorf("%w: the client is closed", ErrUnavailable)
+
 // Watcher keeps one watch open on some cache, and moves it when that fails, falls silent or lags. It belongs to one
 // goroutine at a time.
 type Watcher struct {
@@ -101,7 +103,7 @@ func (w *Watcher) ReadUpdate(ctx context.Context) (update rowwatch.Update, err e
 	case ctx.Err() != nil:
 		return rowwatch.Update{}, ctx.Err()
 	case w.Router.isClosed.Load():
-		return rowwatch.Update{}, fmt.Errorf("%w: the client is closed", ErrUnavailable)
+		return rowwatch.Update{}, errClosed
 	case err != nil:
 		return w.handleFailure(ctx, err)
 	}

@@ -269,6 +269,8 @@ func TestWatches(t *testing.T) {
 		}
 	})
 
+	t.Run("replicas", func(t *testing.T) { testReplicas(t, c) })
+
 	t.Run("the client moves from a paused cache, and detects silence by itself", func(t *testing.T) {
 		budget := freshpath.WithBudget(time.Second)
 		next := watchInGo(t, session, []freshpath.Target{freshpath.Key("price:{a}:1")}, budget)

@@ -191,6 +191,11 @@ func (r *Rows) Peek(hash uint64, key []byte, entry *entrytable.Entry) {
 	r.peekAt(hash, position, key[len(r.prefix):], entry)
 }
 
+// PeekAt is Peek with a position from LocateRecord.
+func (r *Rows) PeekAt(hash uint64, position int, key []byte, entry *entrytable.Entry) {
+	r.peekAt(hash, position, key[len(r.prefix):], entry)
+}
+
 // peekAt tries the slot at position first.
 func (r *Rows) peekAt(hash uint64, position int, suffix []byte, entry *entrytable.Entry) {
 	var row Row
