@@ -12,7 +12,7 @@ const (
 	maxReservedDescriptors = 8192
 	// maxNodeConnections leaves several for each node of the largest topology.
 	maxNodeConnections   = 30_000
-	maxHTTPConnections   = 10_000
+	maxHTTPConnections   = 30_000
 	maxClientConnections = 50_000
 )
 
