@@ -254,6 +254,20 @@ func TestWatches(t *testing.T) {
 		}
 	})
 
+	t.Run("a watcher that stops reading keeps its connection, and gets merged changes", func(t *testing.T) {
+		next := watchOverHTTP(t, caches[0], "key=rec:slow&budget_ms=1000", "", map[string]string{})
+		readThrough(next, 1)
+		var last uint64
+		// That exceeds the sockets' buffers, and the budget of a watermark that waited behind them.
+		for round, startedAt := 0, time.Now(); round < 200 || time.Since(startedAt) < 1500*time.Millisecond; round++ {
+			last = commitOperations(t, session, setText("rec:slow", strings.Repeat("v", 100_000)))
+			time.Sleep(5 * time.Millisecond)
+		}
+		stateCount := 0
+		readUntil(next, func(state watchedState) bool { stateCount++; return state.asOf >= last })
+		require.Less(t, stateCount, 150)
+	})
+
 	t.Run("invalid requests", func(t *testing.T) {
 		for query, expected := range map[string]string{
 			"": "target_count=0", "key=unknown:1": "unknown", "prefix=price:a": "hash tag", "key=history:7": "order_by",

@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -85,7 +84,7 @@ func (a *api) serveWatch(c *connection, query []byte) error {
 func (c *connection) beginEvents(request *rowwatch.Request, arrivedAt clock.Time) *eventWriter {
 	events := &eventWriter{
 		connection: c, reserve: request.Reserve, arrivedAt: arrivedAt, isChunked: c.request.Header.IsHTTP11(),
-		firstID: request.Floor,
+		firstID: request.Floor, window: delivery.Window{Conn: c.socket},
 	}
 	c.isClosing = true
 	c.addContentType("text/event-stream")
@@ -97,8 +96,8 @@ func (c *connection) beginEvents(request *rowwatch.Request, arrivedAt clock.Time
 	}
 	c.appendOutput([]byte(replyPrefix + "200 OK\r\n")[c.sentPrefixBytes:])
 	*c.output = append(append(append(*c.output, c.headerLines...), c.getDateLine()...), "\r\n"...)
-	c.expiresAt = delivery.NoExpiry
-	_ = c.socket.SetReadDeadline(time.Time{})
+	// The sweeps of the listener took a fifth of the processor time of idle watches.
+	c.socket.StopObservingInput()
 	return events
 }
 

@@ -16,12 +16,17 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 )
 
-// reconnectField makes an EventSource reconnect well within the default budgets.
-const reconnectField = "retry: 250\n"
+const (
+	// reconnectField makes an EventSource reconnect well within the default budgets.
+	reconnectField = "retry: 250\n"
+	// watermarkSpaceBytes holds a watermark, with the head of the reply and of its chunk.
+	watermarkSpaceBytes = 768
+)
 
 // eventWriter writes the updates of a watch as server-sent events.
 type eventWriter struct {
 	*connection
+	window    delivery.Window
 	reserve   time.Duration
 	arrivedAt clock.Time
 	isChunked bool
@@ -66,7 +71,27 @@ func (w *eventWriter) flushEvents() {
 	w.appendOutput(*w.chunk)
 	outputPool.Put(w.chunk)
 	w.chunk = nil
-	w.flushOutput()
+	// Every watermark that can expire is in the first part.
+	for rest := *w.output; len(rest) > 0 && w.writeErr == nil; w.expiresAt = delivery.NoExpiry {
+		if w.writeErr = w.window.WaitForSpace(w.ctx, 1); w.writeErr == nil {
+			count := min(len(rest), w.window.GetFreeBytes())
+			w.writeSocket(rest[:count], w.expiresAt)
+			rest = rest[count:]
+		}
+	}
+	outputPool.Put(w.output)
+	w.output = nil
+}
+
+// waitForWindow returns once the client can receive the events so far and a watermark. The changes of a slow client
+// thus wait in its watch, where they are merged.
+func (w *eventWriter) waitForWindow() {
+	if w.chunk != nil && len(*w.chunk)+watermarkSpaceBytes > w.window.GetFreeBytes() {
+		w.flushEvents()
+	}
+	if w.writeErr == nil {
+		w.writeErr = w.window.WaitForSpace(w.ctx, watermarkSpaceBytes)
+	}
 }
 
 // writeUpdate returns how long the next update may wait.
@@ -102,6 +127,7 @@ func (w *eventWriter) addRow(row *rowwatch.Row) {
 // addWatermark labels watermark now, because the rows before it can have waited for the socket. If it has aged
 // meanwhile, it is omitted and the next one is due at once.
 func (w *eventWriter) addWatermark(watermark *lookup.Answer, isLast bool) (interval time.Duration) {
+	w.waitForWindow()
 	now := w.server.env.Clock.Now()
 	status, age := watermark.Classify(now, w.reserve)
 	if status == freshness.StatusRefused && (!isLast || watermark.State == lookup.StateAnswered) {

@@ -212,6 +212,11 @@ func (s *socket) readProgress(writtenBytes uint64) (sentBytes, acknowledgedBytes
 	}
 }
 
+func (s *socket) readPeerWindow() (acknowledgedBytes, windowBytes uint64, isOpen bool) {
+	info, isValid := s.readInfo()
+	return info.Bytes_acked, uint64(info.Snd_wnd), isValid && info.State != unix.BPF_TCP_CLOSE
+}
+
 func (s *socket) setUserTimeout(timeout time.Duration) {
 	s.setOption(unix.TCP_USER_TIMEOUT, int(min(timeout.Milliseconds(), math.MaxInt32)))
 }

@@ -1,0 +1,58 @@
+package delivery
+
+import (
+	"context"
+	"math"
+	"os"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+// The peer's window is polled at a delay that doubles between these. No event follows its opening without unsent output.
+const minWindowDelay, maxWindowDelay = 200 * time.Microsecond, 50 * time.Millisecond
+
+// Window paces an endless reply by the peer's receive window. Output within that never waits in this host for a slow
+// reader, so it does not expire there. Its zero value, with Conn, is ready for use.
+type Window struct {
+	Conn *Conn
+	// endOffset is the end of the window that the peer last stated. It does not recede.
+	endOffset uint64
+}
+
+// GetFreeBytes returns how much plaintext is known to fit. It takes no system call.
+func (w *Window) GetFreeBytes() int {
+	if w.endOffset == math.MaxUint64 {
+		return math.MaxInt
+	}
+	// The rest is for the records of TLS.
+	freeBytes := int(w.endOffset) - int(w.Conn.writtenBytes.Load())
+	return freeBytes - freeBytes/64 - 64
+}
+
+// WaitForSpace returns once byteCount bytes fit, which must be a few KiB at most. It resets the connection after
+// stallTimeout.
+func (w *Window) WaitForSpace(ctx context.Context, byteCount int) error {
+	startedAt := time.Now()
+	for delay := time.Duration(0); w.GetFreeBytes() < byteCount; delay = min(max(2*delay, minWindowDelay), maxWindowDelay) {
+		if time.Since(startedAt) > stallTimeout {
+			w.Conn.dropConnection(DropUnreadReply)
+			return os.ErrDeadlineExceeded
+		}
+		if !watch.Sleep(ctx, delay) {
+			return ctx.Err()
+		}
+		var windowBytes, acknowledgedBytes uint64
+		isOpen := w.Conn.socket != nil
+		if isOpen {
+			acknowledgedBytes, windowBytes, isOpen = w.Conn.socket.readPeerWindow()
+		}
+		// A new connection has a window, unless the kernel does not report it. The write to a closed one fails.
+		if isUnknown := windowBytes == 0 && w.endOffset == 0; isUnknown || !isOpen {
+			w.endOffset = math.MaxUint64
+		} else {
+			w.endOffset = acknowledgedBytes + windowBytes
+		}
+	}
+	return nil
+}
