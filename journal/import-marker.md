@@ -15,7 +15,7 @@ The key is `_import:TABLE:CHAIN:NUMBER`. It needs write access to that table, ha
 A killed import leaves its marker. An age cannot show that nobody will resume it, and clocks can be wrong, so the leader keeps the newest 10,000 instead.
 
 **Cost.** Transactions were already serial, so that the last row of a key counts. The chain adds one commit at the end, which deletes the marker.
-Several chains could hide the round trip, at the price of file order; that was not built.
+Several chains could hide the round trip, at the price of file order; that was [built later](sorted-loads.md).
 
 Seconds for `import --rate 0`, in three alternating runs on four cores of a busy machine, with three source members. The new side includes [the pass for quotes](import-quoting.md).
 

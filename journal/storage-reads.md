@@ -86,3 +86,22 @@ A fill in which two keys, and a quarter of all so far, took 80 us divides the re
 (`TestDiskReadsOfOneFillOverlap`). That was not measured on a real cold disk. On a saturated core, stalls also trigger it, for no gain.
 
 Not built: a reader that keeps each table open and goes level by level. It would save the third of a sparse read that opens tables.
+
+## Disk reads and the scheduler
+**Problem.** With its tables evicted from the page cache every 0.5 s, a replica still refused most reads, while the disk was idle.
+
+I took 55,000 reads a second, from 128 goroutines with `O_DIRECT`, for the disk's limit. It was Go's: one scheduler thread reached 12,900, and 16 reached 97,800.
+A goroutine in a blocking system call keeps its thread until the runtime's monitor notices.
+
+A table's block is now read with `RWF_NOWAIT`, which starts the disk read and returns. The goroutine yields, and blocks only after the others have started theirs.
+A cached block takes one system call as before. 32 callers of `ReadRows` with random keys, on two threads of a busy machine, one run:
+
+| | keys/s | user time, us a key | system time |
+| --- | --- | --- | --- |
+| `pread` | 7,400 | 139 | 74 |
+| **`RWF_NOWAIT`, a yield, then `pread`** | 19,900 | 68 | 30 |
+
+[On real processes](../docs/evidence/performance.md#data-larger-than-memory) the fresh share at 10,000 requests/s rose from 31% to 100%.
+
+What remains: a quarter of the time opens table iterators, and a fifth maintains the block cache. Beyond its capacity a replica starts fills just before their timeout,
+so its goodput falls: on the busy machine 24% of 8,000 requests/s were fresh. Serving the newest fill first would probably keep it.
