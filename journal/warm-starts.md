@@ -66,6 +66,29 @@ cluster's first events, and 99.9 and 100% later. Two splits with four fills were
 keys a second, against 20,000 when calm. The suspects are the replicas' cold row caches or uncompacted tables, and hedges to siblings once the warm-up has ended. Reporting the state
 until fills are quick again was built and removed: its only runs were on a starved host, so it had no measured gain.
 
+## Partitions from the cache's own disk
+No tuning can reach the target while four caches need 1.5 s of one replica core, so the checkpoint that was rejected above is now built, for partitions only. Its two objections were:
+
+- **Answers would depend on a file.** Each partition is stored as a transfer with its index and lineage, and passes the checks of a peer's reply. The stream starts at that index.
+- **It rewrites the cache.** It is renewed after one commit for every 512 bytes, so its cost follows that of the stream, and an idle cache writes nothing. That cost was not measured.
+
+Saving only at a clean stop would not help after a crash. Each partition is installed as the stream passes its index, because a later join scans the whole replay once for each.
+
+One cluster on four cores of a busy machine had 2 M keys and 8,000 reads/s. The four caches of r1 shared one core, and were restarted every 20 s with the variants in turn.
+Each cell is those 20 s. The checker found no violation, and the calm p99 was 179 ms.
+
+| variant | fresh, % | p99, ms |
+| --- | --- | --- |
+| From the replicas | 99.75, 100, 100 | 1,750, 1,430, 1,110 |
+| From the disk, and misses share one fill | 100, 100, 95.8 | 274, 442, 971 |
+| **From the disk, without that limit** | 100, 100, 100 | 178, 217, 373 |
+
+The warm-up of one cache took 3.6 to 3.8 s from the replicas, and 1.5 to 3.0 s in the last variant, of which reading 18 MB on the shared core was 0.6 to 1 s. In the run of 95.8%,
+the window was trimmed during that read. The trim now waits. **This has not run at 65% of capacity.** PostgreSQL is left out, because its table statuses were not tested across a restart.
+
+`restarted-caches-refuse-reads` had also counted the reads of the 170 ms in which no cache ran. Without those, and with a replica that gets 5% of its time, 4,176 reads of prices
+were refused before, none with the file, and 391 with empty disks (one run each).
+
 ## A change of `max_memory`
 A second store would need both sizes at once, and a second stream. Instead the table reserves address space, and changes its limit in place. Only the page size, which bounds a value,
 cannot change in place. It is constant from 256 MiB on, so below that the table is copied under its lock. A fixed page size would have kept a grown cache from holding larger values.

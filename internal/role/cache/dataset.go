@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,9 @@ type dataset struct {
 	// planSignals follows the misses that can change the choice of complete partitions.
 	planSignals   chan struct{}
 	pageFillCount atomic.Int32
+	// isRestored says that the next warm-up needs no transfers. trimMutex keeps the window while the disk is read.
+	isRestored atomic.Bool
+	trimMutex  sync.Mutex
 	// isStarted belongs to the goroutine of Cache.Run.
 	isStarted bool
 

@@ -73,7 +73,9 @@ func computeTier(node topology.Node, region string, slots keyspace.SlotRange) (t
 func (d *dataset) trimWindow() {
 	var applied freshness.CommitIndex
 	for watch.WaitForTick(d.ctx, d.cache.env.Self.Name, trimInterval) {
+		d.trimMutex.Lock()
 		isEmpty := d.rows.TrimWindow(applied)
+		d.trimMutex.Unlock()
 		if list := d.upstreams.Load(); !isEmpty || len(list.nodes) > 0 && list.peers[0].Address != list.nodes[0].NodeAddress {
 			applied = d.measureUpstreams(lookup.MaxDuration)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/replication/hotkeys"
+	"github.com/betterfield/freshpath/internal/rowcache/partition"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/stream"
 )
@@ -110,6 +111,8 @@ func (d *dataset) openPartitionFile(
 		// The first segment then has the file's position, even if nothing has been committed since.
 		if start := min(position, reader.Position-1); d.hasLogAfter(start) {
 			sink.file, sink.reader = file, reader
+			// A larger file may omit partitions.
+			d.isRestored.Store(reader.ByteCount <= maxPartitionFileBytes-partition.MaxBytes)
 			return sink, start
 		}
 	}
@@ -133,14 +136,20 @@ func (d *dataset) hasLogAfter(position freshness.CommitIndex) bool {
 
 // ApplySegment implements stream.Sink.
 func (s *restoringSink) ApplySegment(segment change.Segment) error {
-	if err := s.Sink.ApplySegment(segment); err != nil || s.reader == nil {
-		return err
+	if s.reader == nil {
+		return s.Sink.ApplySegment(segment)
 	}
 	d, startedAt := s.dataset, time.Now()
+	d.trimMutex.Lock()
+	defer d.trimMutex.Unlock()
+	if err := s.Sink.ApplySegment(segment); err != nil {
+		return err
+	}
 	if err := s.reader.InstallPartitions(d.rows, segment.Through, d.request.Filter.Slots); err != nil {
 		attributes := []any{"partition_count", len(d.rows.ListPartitions()), "duration", time.Since(startedAt)}
 		if !errors.Is(err, io.EOF) {
 			attributes = append(attributes, "error", err)
+			d.isRestored.Store(false)
 		}
 		d.cache.env.Logger.Info("loaded the saved partitions", attributes...)
 		s.closeFile()

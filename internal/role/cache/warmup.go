@@ -103,7 +103,9 @@ func (c *Cache) warmUp(current *layout, previous *topology.Map) {
 	defer cancel()
 	limitCtx, endLimit := context.WithCancel(ctx)
 	defer endLimit()
-	limiter.Go(func() { base.limitFills(limitCtx) })
+	if !base.isRestored.Swap(false) {
+		limiter.Go(func() { base.limitFills(limitCtx) })
+	}
 	startedAt, lists := time.Now(), c.collectLists(ctx, current, previous)
 	if len(lists) == 0 {
 		return
