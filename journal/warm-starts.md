@@ -84,7 +84,8 @@ Each cell is those 20 s. The checker found no violation, and the calm p99 was 17
 | **From the disk, without that limit** | 100, 100, 100 | 178, 217, 373 |
 
 The warm-up of one cache took 3.6 to 3.8 s from the replicas, and 1.5 to 3.0 s in the last variant, of which reading 18 MB on the shared core was 0.6 to 1 s. In the run of 95.8%,
-the window was trimmed during that read. The trim now waits. **This has not run at 65% of capacity.** PostgreSQL is left out, because its table statuses were not tested across a restart.
+the window was trimmed during that read. The trim now waits. **This has not run at 65% of capacity:** at 12,000 reads/s these cores failed the calm phase.
+PostgreSQL is left out, because its table statuses were not tested across a restart.
 
 `restarted-caches-refuse-reads` had also counted the reads of the 170 ms in which no cache ran. Without those, and with a replica that gets 5% of its time, 4,176 reads of prices
 were refused before, none with the file, and 391 with empty disks (one run each).
