@@ -65,8 +65,12 @@ type benchmarkView struct {
 }
 
 func newBenchmarkView(b *testing.B, viewName, directory string) benchmarkView {
+	return newBenchmarkViewOf(b, viewtest.ConfigYAML, viewName, directory)
+}
+
+func newBenchmarkViewOf(b *testing.B, configYAML, viewName, directory string) benchmarkView {
 	logger := slog.New(slog.DiscardHandler)
-	view := viewtest.ParseConfig(b, viewtest.ConfigYAML).FindTable([]byte(viewName)).View
+	view := viewtest.ParseConfig(b, configYAML).FindTable([]byte(viewName)).View
 	d := newDataset(view, keyspace.AllSlots, newViewMetrics(prometheus.NewRegistry(), logger, viewName))
 	d.disks = newDiskSet(vfs.Default, directory, logger)
 	d.planDisk = func(tableBytes int) int {
@@ -178,6 +182,49 @@ func BenchmarkFanOut(b *testing.B) {
 		changes := change.Batch(nil).AppendSet(index, []byte("product:p7"), []byte(`{"brand":"b"}`))
 		changes = changes.AppendSet(index, []byte("brand:b"), fmt.Appendf(nil, `{"name":"n%d"}`, index))
 		require.NoError(b, v.ApplySegment(change.Segment{From: v.position, Through: index, Changes: changes}))
+	}
+}
+
+const aisleYAML = `
+paths: {all: {tables: [price, product, top, ordered], budget: 5s, policy: refuse}}
+views:
+  top:
+    <<: &aisle
+      from: price:{<store>}:<id>
+      join: {product: "product:<id>"}
+      members: {row: {cents: number}, product: {category: number, name: text}}
+      select: {id: id, name: product.name, cents: row.cents}
+    key: top:{<store>}:<product.category>
+    top: {limit: 10000, by: row.cents}
+  ordered: {<<: *aisle, key: "ordered:{<store>}:<product.category>", order_by: [{by: row.cents}]}
+`
+
+// BenchmarkRepricing changes a million prices in one transaction; use -benchtime 1x.
+func BenchmarkRepricing(b *testing.B) {
+	const productCount, storeCount = 85_000, 12
+	generateRow := func(random *rand.Rand, rowNumber int) (key, value []byte) {
+		if rowNumber < productCount {
+			category := int(40 * random.Float64() * random.Float64())
+			return fmt.Appendf(nil, "product:%d", rowNumber), fmt.Appendf(nil, `{"category":%d,"name":"n%d"}`, category, rowNumber)
+		}
+		return fmt.Appendf(nil, "price:{%d}:%d", rowNumber/productCount, rowNumber%productCount),
+			fmt.Appendf(nil, `{"cents":%d,"updated_at":"2027-01-01T00:00:00+00:00"}`, random.IntN(2000))
+	}
+	for _, viewName := range []string{"top", "ordered"} {
+		b.Run(viewName, func(b *testing.B) {
+			v, random := newBenchmarkViewOf(b, aisleYAML, viewName, b.TempDir()), rand.New(rand.NewPCG(4, 4))
+			v.loadRows(b, generateRow, (1+storeCount)*productCount)
+			segment := change.Segment{From: 1, Through: 2}
+			for rowNumber := range storeCount * productCount {
+				key, value := generateRow(random, productCount+rowNumber)
+				segment.Changes = segment.Changes.AppendSet(2, key, value)
+			}
+			start := readCPUTime(b)
+			b.ResetTimer()
+			require.NoError(b, v.ApplySegment(segment))
+			b.ReportMetric((readCPUTime(b) - start).Seconds(), "cpu-s")
+			b.ReportMetric(float64(v.metrics.diskMemoryBytes.Load()>>20), "disk-memory-MiB")
+		})
 	}
 }
 

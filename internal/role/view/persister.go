@@ -18,8 +18,9 @@ const (
 	logInterval       = 200 * time.Millisecond
 	diskRetryInterval = 10 * time.Second
 	// A checkpoint is due when the log exceeds both minCheckpointLogBytes and the size of the state.
-	// That bounds the disk writes, and the time of a restart, to about twice the minimum.
+	// That bounds the disk writes to about twice the minimum. maxCheckpointLogBytes bounds the time of a restart.
 	minCheckpointLogBytes = 4 << 20
+	maxCheckpointLogBytes = 32 << 20
 	checkpointBatchBytes  = 256 << 10
 	maxSpareBytes         = 8 << 20
 )
@@ -147,7 +148,7 @@ func (p *persister) persistState(ctx context.Context) error {
 	d.spillServingTables(true)
 	d.recordSize()
 	disk := d.pipeline.GetDisk()
-	isDue := d.hasLogGap || p.directory.GetLogBytes() > max(minCheckpointLogBytes, stateBytes)
+	isDue := d.hasLogGap || p.directory.GetLogBytes() > min(max(minCheckpointLogBytes, stateBytes), maxCheckpointLogBytes)
 	d.writeMutex.Unlock()
 	d.metrics.stateRows.Set(float64(rowCount))
 	d.metrics.stateBytes.Set(float64(stateBytes))

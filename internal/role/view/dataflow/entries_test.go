@@ -1,6 +1,7 @@
 package dataflow_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,7 +13,40 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/role/view/viewtest"
 )
+
+// Each chunk changes every group, and one of them ends empty.
+func TestTransactionOfManyChunksListsEachLargeGroupOnce(t *testing.T) {
+	const rowCount, groupCount = 3000, 3
+	h := newViewHarness(t, "\n  v: {from: 't:<id>', key: 'v:<row % 3>', members: {row: number}, "+
+		"top: {limit: 10000, by: row, order: ascending}}")
+	h.ChunkLength = 10
+	state := viewtest.State{}
+	for index, remainder := range []int{groupCount, groupCount - 1} {
+		var pairs []string
+		expected := map[string]string{}
+		for id := range rowCount {
+			value := id*groupCount + id%remainder
+			pairs = append(pairs, fmt.Sprint("t:", id), fmt.Sprint(value))
+			state[fmt.Sprint("t:", id)] = viewtest.Row{Value: fmt.Sprint(value), Version: 2}
+			key := fmt.Sprint("v:", value%groupCount)
+			expected[key] = fmt.Sprint(cmp.Or(strings.Replace(expected[key], "]", ",", 1), "["), value, "]")
+		}
+		require.Equal(t, groupCount, h.writeRows(t, freshness.CommitIndex(2+index), pairs...))
+		require.Equal(t, expected, h.subscriberRows)
+		var maxPartialBytes int
+		h.CheckProgress = func(int) error {
+			if list := h.readRow("v:0"); len(list) < len(expected["v:0"]) {
+				maxPartialBytes = max(maxPartialBytes, len(list))
+			}
+			return nil
+		}
+		h.backfill(state, 3)
+		require.Less(t, maxPartialBytes, 2<<10, "a large list was built before the end of the load")
+		require.Equal(t, expected["v:0"], h.readRow("v:0"))
+	}
+}
 
 func TestGroupKeepsItsOrderAtEverySize(t *testing.T) {
 	t.Run("in memory", func(t *testing.T) { checkGroupOrder(t, false) })

@@ -97,6 +97,10 @@ type groupSet struct {
 	// initialOutputs holds, for each group that a transaction of several chunks has changed, its output before that.
 	initialOutputs     map[string][]byte
 	initialOutputBytes int
+	// While defersLists, a large top-k gets an empty output and an element of deferredLists. Listing it again for each
+	// chunk would take quadratic time.
+	defersLists   bool
+	deferredLists map[string]bool
 
 	sums                               []viewlang.Decimal
 	term                               viewlang.Decimal
@@ -129,8 +133,9 @@ func (g *groupSet) applyEndedTransactions() {
 	g.prefetchGroups()
 	start := 0
 	for _, end := range g.transactionEnds {
-		if g.stage.pipeline.err == nil && (start < end.deltaCount || g.initialOutputs != nil) {
+		if g.stage.pipeline.err == nil && (start < end.deltaCount || g.initialOutputs != nil || g.deferredLists != nil) {
 			g.applyDeltas(g.deltas[start:end.deltaCount], end.index)
+			g.completeDeferredLists()
 			g.emitChangedOutputs()
 		}
 		start = end.deltaCount
@@ -145,8 +150,26 @@ func (g *groupSet) applyChunk() {
 		g.initialOutputs = map[string][]byte{}
 	}
 	g.prefetchGroups()
+	g.defersLists = true
 	g.applyDeltas(g.deltas, g.stage.index)
+	g.defersLists = false
 	g.removeDeltas(len(g.deltas))
+}
+
+func (g *groupSet) completeDeferredLists() {
+	p := g.stage.pipeline
+	for key := range g.deferredLists {
+		g.updateGroup([]byte(key), g.stage.outputs.HashKey([]byte(key)), nil)
+		if p.isLoading {
+			p.offerSpill()
+		} else {
+			p.checkProgress()
+		}
+		if p.err != nil {
+			break
+		}
+	}
+	g.deferredLists = nil
 }
 
 // emitsChanges is false during a load, which ends with emitLoadedRows.
@@ -187,7 +210,7 @@ func (g *groupSet) applyDeltas(deltas []delta, index freshness.CommitIndex) {
 		for length < len(remaining) && !startsGroup(remaining, length) {
 			length++
 		}
-		g.updateGroup(remaining[:length])
+		g.updateGroup(remaining[0].outputKey, remaining[0].outputHash, remaining[:length])
 		remaining = remaining[length:]
 	}
 }
@@ -212,11 +235,10 @@ func (d *delta) getSign() int {
 	return 1
 }
 
-func (g *groupSet) updateGroup(deltas []delta) {
-	outputKey := deltas[0].outputKey
+func (g *groupSet) updateGroup(outputKey []byte, outputHash rowtable.Hash, deltas []delta) {
 	var row rowtable.Cursor
 	var current group
-	g.stage.outputs.Seek(&row, outputKey, deltas[0].outputHash, tiered.AllTiers)
+	g.stage.outputs.Seek(&row, outputKey, outputHash, tiered.AllTiers)
 	if current.decode(row.Value); row.Version == 0 {
 		g.lastID++
 		current.id = g.lastID
@@ -226,7 +248,7 @@ func (g *groupSet) updateGroup(deltas []delta) {
 		current.memberCount += deltas[i].getSign()
 	}
 	g.entries.selectGroup(&current)
-	g.updateOutput(&current, deltas)
+	g.updateOutput(&current, outputKey, deltas)
 	if current.inlineEntries, current.hasSharedEntries = g.entries.inline, g.entries.isShared; current.memberCount == 0 {
 		current.output = nil
 	}
@@ -262,8 +284,8 @@ func (g *group) hasSameState(encoded []byte) bool {
 }
 
 // updateOutput keeps the sums and entries of a failed group up to date, so that its repair needs no scan.
-func (g *groupSet) updateOutput(current *group, deltas []delta) {
-	s, outputKey := g.stage, deltas[0].outputKey
+func (g *groupSet) updateOutput(current *group, outputKey []byte, deltas []delta) {
+	s := g.stage
 	canHaveFailure := viewlang.IsFailure(current.output)
 	if canHaveFailure && g.findFailure(current.id) == nil {
 		s.pipeline.failureCount--
@@ -284,7 +306,7 @@ func (g *groupSet) updateOutput(current *group, deltas []delta) {
 	case viewlang.KindAggregate:
 		g.updateAggregates(current, deltas)
 	case viewlang.KindTop:
-		g.updateList(current, deltas, failure != nil || isAmbiguous)
+		g.updateList(current, outputKey, deltas, failure != nil || isAmbiguous)
 	case viewlang.KindProjection:
 		g.updateProjection(current, outputKey, deltas)
 	case viewlang.KindOrdered:
@@ -382,7 +404,7 @@ func (g *groupSet) updateAggregates(current *group, deltas []delta) {
 	current.output, current.summary = g.output, g.summary
 }
 
-func (g *groupSet) updateList(current *group, deltas []delta, hasFailedMember bool) {
+func (g *groupSet) updateList(current *group, outputKey []byte, deltas []delta, hasFailedMember bool) {
 	view := g.stage.view
 	isAffected := len(current.summary) == 0
 	for i := range deltas {
@@ -394,6 +416,13 @@ func (g *groupSet) updateList(current *group, deltas []delta, hasFailedMember bo
 		current.summary = nil
 	}
 	if hasFailedMember || !isAffected {
+		return
+	}
+	if g.defersLists && g.entries.isShared {
+		if g.deferredLists == nil {
+			g.deferredLists = map[string]bool{}
+		}
+		g.deferredLists[string(outputKey)], current.output, current.summary = true, []byte("[]"), nil
 		return
 	}
 	g.output = append(resetSlice(g.output), '[')

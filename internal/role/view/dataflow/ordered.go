@@ -6,10 +6,12 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/role/view/tiered"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
@@ -40,11 +42,11 @@ func (s *stage) replaceOrderedRow(fromKey []byte, previous, current viewlang.Con
 	currentKey := keys[len(previousKey):]
 	if s.orderedKeys = keys; len(previousKey) > 0 && !bytes.Equal(previousKey, currentKey) {
 		s.lastDeletes.slots[keyspace.ComputeSlot(previousKey)].Store(uint64(s.index))
-		s.ordered.Delete(previousKey)
+		s.orderedWrites.addWrite(s.ordered, s.index, previousKey, nil)
 		s.emitRow(s.index, previousKey, nil)
 	}
 	if len(currentKey) > 0 {
-		s.putOrderedRow(s.index, currentKey, value)
+		s.orderedWrites.addWrite(s.ordered, s.index, currentKey, value)
 		s.emitRow(s.index, currentKey, value)
 	}
 }
@@ -59,9 +61,37 @@ func appendOrderedKey(buffer, fromKey []byte, contribution viewlang.Contribution
 	return keyspace.AppendOrderedKey(buffer, groupKey, rank, fromKey), value
 }
 
-func (s *stage) putOrderedRow(index freshness.CommitIndex, key, value []byte) {
-	s.orderedValue = append(codec.AppendUint(resetSlice(s.orderedValue), index), value...)
-	s.ordered.Put(key, s.orderedValue)
+// orderedWriter delays the writes to an ordered table, so that their cache misses overlap.
+type orderedWriter struct {
+	pending change.Batch
+	count   int
+	value   []byte
+}
+
+// addWrite deletes key if value is empty.
+func (w *orderedWriter) addWrite(table *tiered.Sorted, index freshness.CommitIndex, key, value []byte) {
+	w.pending = w.pending.AppendFields(index, 0, change.KindSet, key, value)
+	if w.count++; w.count == prefetchLength {
+		w.flushWrites(table)
+	}
+}
+
+func (w *orderedWriter) flushWrites(table *tiered.Sorted) {
+	if resident := table.GetResidentMap(); resident != nil {
+		for write := range w.pending.All() {
+			resident.PrefetchKey(write.Key)
+		}
+		resident.FlushPrefetch()
+	}
+	for write := range w.pending.All() {
+		if len(write.Value) == 0 {
+			table.Delete(write.Key)
+			continue
+		}
+		w.value = append(codec.AppendUint(resetSlice(w.value), write.Index), write.Value...)
+		table.Put(write.Key, w.value)
+	}
+	w.pending, w.count = resetSlice(w.pending), 0
 }
 
 // countGroupMember passes to s.groups the contributions that can make their group fail.
@@ -83,11 +113,7 @@ func (s *stage) countGroupMember(fromKey []byte, previous, current viewlang.Cont
 // replaceGroupFailure takes two different failures, of which one can be empty. A failure covers rows at any position, so
 // no change can announce it.
 func (s *stage) replaceGroupFailure(index freshness.CommitIndex, groupKey, previous, current []byte) {
-	if prefix := keyspace.AppendGroupPrefix(nil, groupKey); len(current) == 0 {
-		s.ordered.Delete(prefix)
-	} else {
-		s.putOrderedRow(index, prefix, current)
-	}
+	s.orderedWrites.addWrite(s.ordered, index, keyspace.AppendGroupPrefix(nil, groupKey), current)
 	if len(previous) == 0 || len(current) == 0 {
 		s.pipeline.resetSubscribers(index)
 	}

@@ -41,10 +41,11 @@ type stage struct {
 	// index is that of the transaction that the stage applies, or applied last.
 	index freshness.CommitIndex
 	// scratch backs the contributions and keys of the pending changes.
-	scratch                   []byte
-	affectedKeys              [][]byte
-	mappedKey, joinedKeys     []byte
-	orderedKeys, orderedValue []byte
+	scratch               []byte
+	affectedKeys          [][]byte
+	mappedKey, joinedKeys []byte
+	orderedKeys           []byte
+	orderedWrites         orderedWriter
 	// lastDeletes is set in an ordered view.
 	lastDeletes *DeleteIndex
 }
@@ -248,6 +249,9 @@ func (s *stage) finishTransaction() {
 	if s.groups != nil {
 		s.groups.endTransaction()
 		s.groups.applyEndedTransactions()
+	}
+	if s.ordered != nil {
+		s.orderedWrites.flushWrites(s.ordered)
 	}
 }
 
