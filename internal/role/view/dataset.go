@@ -16,6 +16,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/role/view/dataflow"
 	"github.com/betterfield/freshpath/internal/role/view/tiered"
 )
@@ -141,6 +142,7 @@ func (d *dataset) lockPipeline() bool {
 
 // servePreviousRows releases readMutex, which ApplySegment takes again.
 func (d *dataset) servePreviousRows(rows *dataflow.Snapshot, appliedIndex freshness.CommitIndex) {
+	threads.Expand()
 	d.previousRows, d.position = rows, max(d.position, appliedIndex)
 	d.readMutex.Unlock()
 }
@@ -161,6 +163,7 @@ func (d *dataset) recordServingBytes(memoryBytes int) error {
 }
 
 func (d *dataset) recordLoadingBytes(memoryBytes int) error {
+	threads.Expand()
 	d.metrics.loadingBytes.Store(int64(memoryBytes))
 	return d.checkMemory()
 }
@@ -170,6 +173,7 @@ func (d *dataset) splitSegment(segment change.Segment, apply func(from, through 
 	from, changes, maxCount := segment.From, d.decoded[:0], maxLockedChangeCount
 	if d.metrics.diskMemoryBytes.Load() > 0 {
 		maxCount = max(1, maxCount/diskCostFactor)
+		defer threads.ExpandIfSlow(time.Now())
 	}
 	for input := range segment.Changes.All() {
 		if count := len(changes); count >= maxCount && input.Index != changes[count-1].Index {

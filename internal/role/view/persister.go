@@ -8,6 +8,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/view/checkpoint"
 	"github.com/betterfield/freshpath/internal/role/view/dataflow"
@@ -229,6 +230,7 @@ func (p *persister) writeCheckpoint(ctx context.Context) error {
 	if err := errors.Join(p.saveLineage(), p.appendSegment(segment)); err != nil {
 		return err
 	}
+	threads.Expand()
 	writer, err := p.directory.BeginCheckpoint(index)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/role/view/dataflow"
 	"github.com/betterfield/freshpath/internal/role/view/tiered"
 )
@@ -35,6 +36,7 @@ func (d *dataset) isSpillDue(pipeline *dataflow.Pipeline) (diskMemoryBytes int, 
 func (d *dataset) spillTables(pipeline *dataflow.Pipeline, diskMemoryBytes int, header []byte) {
 	var err error
 	disk := pipeline.GetDisk()
+	defer threads.ExpandIfSlow(time.Now())
 	if disk == nil {
 		disk, err = d.disks.createDisk(diskMemoryBytes)
 	}

@@ -2,7 +2,6 @@ package dataflow
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
 	"github.com/betterfield/freshpath/internal/role/view/tiered"
 	"github.com/betterfield/freshpath/internal/viewlang"
@@ -94,7 +94,7 @@ type evaluatedChunk struct {
 // applyChunks applies the affected rows in order, while other goroutines evaluate the next chunks.
 func (s *stage) applyChunks() {
 	var isAbandoned atomic.Bool
-	results := make(chan chan evaluatedChunk, runtime.GOMAXPROCS(0)-1)
+	results := make(chan chan evaluatedChunk, threads.Expand()-1)
 	go func() {
 		defer close(results)
 		for keys := range slices.Chunk(s.affectedKeys, s.pipeline.ChunkLength) {
