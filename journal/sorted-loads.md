@@ -44,6 +44,7 @@ I expected that to suffice, but `TestSortedFeedBypassesLevelZero` still found 88
 
 - `scripts/measure-load FRESHPATH 2000000 --sources 1`, alternating on four cores of the busy machine. The import took 14.8, 32.1 and 22.3 s before, and 6.3, 9.1 and 7.0 s after.
   The restore, with the cluster's start, took 10.5, 18.0 and 19.3 s before, and 7.6, 11.9 and 9.2 s after.
+- With three regions 30 to 80 ms apart on those cores, an import of 1.5 M rows took 37.3 s before and 6.7 s after, in one run each.
 - 150 M rows on four cores of the busy machine, with one member: 364,000 rows/s with the check, and 504,000 for the commits, of which the first 5 M had 362,000 and the last 401,000.
 - Transactions of a client in random key order were never as slow as the import. With 12 in flight, f7ede2a7 commits 685,000 to 906,000 rows/s for its first 29 M rows on 8 idle cores.
   The new code had 574,000 to 723,000 at the same time, on 12 other cores with more threads. I did not find why. Alternating on the same four cores, the old code had 295,000 and 323,000, and the new 308,000 and 365,000.
