@@ -77,6 +77,12 @@ func FindUnverifiedTokenError(err error) *HTTPError {
 
 // CallNode sends body to a node's HTTP interface, and decodes a successful reply into result.
 func CallNode(ctx context.Context, method, httpAddress, path string, body io.Reader, result any) error {
+	return callNodeWithin(ctx, requestTimeout, method, httpAddress, path, body, result)
+}
+
+func callNodeWithin(
+	ctx context.Context, timeout time.Duration, method, httpAddress, path string, body io.Reader, result any,
+) error {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+httpAddress+path, body)
 	if err != nil {
 		return err
@@ -85,7 +91,7 @@ func CallNode(ctx context.Context, method, httpAddress, path string, body io.Rea
 	transport := security.GetAccess(ctx).WrapTransport(&http.Transport{DisableKeepAlives: true})
 	// It follows no redirect, so it contacts only httpAddress.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	response, err := (&http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: refuseRedirect}).Do(request)
+	response, err := (&http.Client{Transport: transport, Timeout: timeout, CheckRedirect: refuseRedirect}).Do(request)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
+// probeTimeout exceeds the time after which a cache refuses a read.
+const probeTimeout = 5 * time.Second
+
 // Probe is a read of one key from one cache. For a view with order_by, it reads the first row of the key's group.
 type Probe struct {
 	Table *config.Table
@@ -48,7 +51,7 @@ func (p Probe) ReadFrom(ctx context.Context, httpAddress string) (ProbeResult, e
 	}{[][]byte{[]byte(p.Key)}, "base64", p.After, p.Budget.Milliseconds()})
 	var reply struct{ Results [1]ProbeResult }
 	if err == nil {
-		err = CallNode(ctx, http.MethodPost, httpAddress, "/v1/read", bytes.NewReader(body), &reply)
+		err = callNodeWithin(ctx, probeTimeout, http.MethodPost, httpAddress, "/v1/read", bytes.NewReader(body), &reply)
 	}
 	return reply.Results[0], err
 }
@@ -63,7 +66,7 @@ func (p Probe) readGroup(ctx context.Context, httpAddress string) (ProbeResult, 
 		Rows  []struct{ Version uint64 }
 		Error string
 	}
-	err := CallNode(ctx, http.MethodGet, httpAddress, path, nil, &reply)
+	err := callNodeWithin(ctx, probeTimeout, http.MethodGet, httpAddress, path, nil, &reply)
 	if failure, isReply := errors.AsType[*HTTPError](err); isReply &&
 		json.Unmarshal([]byte(failure.Body), &reply) == nil && reply.RefusalCode != "" {
 		reply.Status, reply.Reason, err = freshness.StatusRefused.String(), reply.Error, nil
