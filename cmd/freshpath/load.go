@@ -37,6 +37,7 @@ type loadCommand struct {
 	FirstStore    int                 `help:"Number of the first store."`
 	HotStoreShare float64             `help:"Share of the requests, from 0 to 1, that goes to the first store."`
 	WideReadShare float64             `help:"Share of the reads, from 0 to 1, whose keys are of several stores and tables."`
+	PageShare     float64             `help:"Share of the reads, from 0 to 1, that are up to three pages of a range."`
 	Sessions      int                 `default:"10000" help:"Shopper sessions."`
 	ClientCount   int                 `default:"1" help:"Independent clients in each region, which share its sessions."`
 	Seed          uint64              `default:"1" help:"Seed of the arrivals and keys."`

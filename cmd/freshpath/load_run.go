@@ -37,7 +37,7 @@ func (r *generatorRun) generateLoad(ctx context.Context, historyOutput io.Writer
 	defer func() { err = errors.Join(err, r.timeline.Close()) }()
 	options := workload.Options{
 		Config: cfg, Catalog: workload.NewCatalog(r.Keys, r.Stores), Seed: r.Seed, SessionCount: r.Sessions, HotStoreShare: r.HotStoreShare,
-		WideReadShare: r.WideReadShare, FetchWatermarkAge: workload.FetchWatermarkAge,
+		WideReadShare: r.WideReadShare, PageShare: r.PageShare, FetchWatermarkAge: workload.FetchWatermarkAge,
 		Rates: workload.Rates{Reads: r.ReadRate, Writes: r.WriteRate, FeedRows: r.FeedRate}, Steps: r.Step, Share: r.getShare(),
 		CatalogRowRate: r.CatalogRate, History: historyOutput, SamplePeriod: r.SamplePeriod, KeepsHistograms: true, OnInterval: r.reportInterval,
 	}

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -51,7 +52,7 @@ views:
 
 // onlineRowsSQL selects every key of onlineConfig that ever exists, with its value or NULL.
 const onlineRowsSQL = `SELECT json_object_agg(key, value) FROM (
-	SELECT keys.* FROM generate_series(1, 4) AS a, generate_series(900, 1419) AS b,
+	SELECT keys.* FROM generate_series(1, 4) AS a, unnest(6 || array(SELECT generate_series(900, 1419))) AS b,
 		LATERAL (SELECT (SELECT to_jsonb(stock) - '{OMITTED}'::text[] FROM stock
 			WHERE (store, sku) = (a, b)) AS fields) AS selected,
 		LATERAL (VALUES (format('stock:{%s}:%s', a, b), fields),
@@ -100,7 +101,11 @@ func (r *onlineRun) requireRowsOfSQL() {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
 	session, sql := r.newFlooredSession(), strings.Replace(onlineRowsSQL, "OMITTED", r.omittedColumns, 1)
-	requireValues(r.t, session, pgtest.Query[map[string]json.RawMessage](r.server, sql))
+	expected := pgtest.Query[map[string]json.RawMessage](r.server, sql)
+	// readSnapshots keeps the first of these partitions in memory.
+	requirePages(r.t, session, "stock:{1}:", expected)
+	requirePages(r.t, session, "stock:{3}:", expected)
+	requireValues(r.t, session, expected)
 }
 
 // requireValues compares the first answer of each key with expected, in which null means absent.
@@ -162,13 +167,18 @@ func (r *onlineRun) readSnapshots(ctx context.Context) {
 				err = json.Unmarshal(results[i].Value, &rows[i])
 			}
 		}
-		if !assert.NoError(r.t, err) {
+		page, pageErr := r.client.NewSession().GetRange(r.t.Context(), "stock:{1}:9", freshpath.WithLimit(2))
+		var paged [2]struct{ Balance int }
+		for i := 0; i < len(paged) && pageErr == nil; i++ {
+			pageErr = json.Unmarshal(page.Rows[i].Value, &paged[i])
+		}
+		if !assert.NoError(r.t, errors.Join(err, pageErr)) {
 			return
 		}
 		first, total := rows[0], rows[3]
 		differences := []int{
 			first.Units - rows[1].Units, first.Units - rows[2].Units, first.Balance + rows[1].Balance,
-			total.Units % total.Count, total.Balance,
+			total.Units % total.Count, total.Balance, paged[0].Balance + paged[1].Balance,
 		}
 		missedAt, isMissed := r.acknowledgedAt.Load(first.Balance + 1)
 		if !assert.Equal(r.t, make([]int, len(differences)), differences) ||
@@ -257,6 +267,14 @@ func TestOutdatedTableAgesWithItsViews(t *testing.T) {
 			_, err := floored.Get(t.Context(), key)
 			require.ErrorContains(t, err, "it is being loaded", "key=%s", key)
 		}
+		// The rows that were changed, deleted and inserted since are all in this page.
+		rows := map[string]json.RawMessage{}
+		for sku := 900; sku < 1420; sku++ {
+			rows[fmt.Sprint("stock:{1}:", sku)] = fmt.Appendf(nil, row, sku)
+		}
+		requirePages(t, r.client.NewSession(), "stock:{1}:", rows)
+		_, err := floored.GetRange(t.Context(), "stock:{1}:")
+		require.ErrorContains(t, err, "it is being loaded")
 	}
 	requireOutdatedRows()
 	result, err := r.client.NewSession().Get(t.Context(), "store:{1}")

@@ -13,6 +13,8 @@ import (
 const (
 	// spareRowCount rows beyond its limit tell whether a page is the last, and replace those that the window deletes.
 	spareRowCount = 3
+	// maxStatusRetries bounds the fills that follow one whose upstream has another table status than the stream.
+	maxStatusRetries = 2
 	// maxPageFills bounds the pages that wait for the upstreams of one dataset.
 	maxPageFills = 8192
 	// maxLargePartBytes is the most that a part takes: a page, and the row that ends it.
@@ -39,10 +41,16 @@ func (t *tableRead) fetchParts(task *keyTask) {
 	floor := task.takeFillFloor()
 	d.store.Unlock()
 	selected.Limit, selected.MaxBytes, t.pageParts = selected.Limit+spareRowCount, minLargeFillBytes, nil
-	for fetchedBytes, outcome := 0, partsShort; outcome == partsShort; {
+	for fetchedBytes, retryCount, outcome := 0, 0, partsShort; outcome == partsShort; {
 		part := t.fetchPart(task.item.Key, selected, floor)
 		if part.Code == lookup.CodeTooLarge && selected.MaxBytes == minLargeFillBytes {
 			selected.MaxBytes = lookup.MaxPageBytes
+			continue
+		}
+		if part.Code == lookup.CodeTableUnavailable && !t.isOutdated() && retryCount < maxStatusRetries {
+			// Any DDL outdates a table for a moment. The upstream may be in one that the stream has left or not reached.
+			t.waitForPosition(d.loadProgress().Position + freshness.CommitIndex(retryCount))
+			floor, retryCount = d.loadProgress().Position, retryCount+1
 			continue
 		}
 		if len(t.pageParts) > 0 && part.State == lookup.StateAnswered {

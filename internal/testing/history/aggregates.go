@@ -16,6 +16,7 @@ const (
 
 // inputRow holds the fields of an order or a stock row that the default views read.
 type inputRow struct {
+	ID       string `json:"id"`
 	SKU      string `json:"sku"`
 	Status   string `json:"status"`
 	Quantity int64  `json:"quantity"`

@@ -10,7 +10,7 @@
 //   - A history of a correct system is accepted, whatever its lag, refusals and indeterminate writes
 //     (TestCorrectHistoriesAreAccepted).
 //   - A history that breaks one promise is rejected for that promise (TestBrokenHistoriesAreRejected,
-//     TestMixedBatchesAreRejected).
+//     TestMixedBatchesAreRejected, TestWrongPagesAreRejected).
 //   - Both hold when generators check against each other's logs, whatever the offsets of their clocks
 //     (TestBrokenPromisesAreRejectedAcrossGenerators, TestClockBoundsContainTheTrueTime).
 //   - A history with too few answers is rejected (TestInsufficientHistoriesAreRejected).

@@ -44,8 +44,9 @@ func openFile(input Input) (*file, error) {
 	if _, err := input.ReadAt(signature, 0); err != nil || string(signature[:len(magic)]) != magic {
 		return nil, fmt.Errorf("%w: the input does not start with %q", ErrMalformed, magic)
 	}
-	if version := signature[len(magic)]; version != formatVersion {
-		return nil, fmt.Errorf("%w: format version=%d, expected %d", ErrMalformed, version, formatVersion)
+	if version := signature[len(magic)]; version < minFormatVersion || version > formatVersion {
+		return nil, fmt.Errorf("%w: format version=%d, expected %d to %d",
+			ErrMalformed, version, minFormatVersion, formatVersion)
 	}
 	f := &file{input: input}
 	position := int64(len(signature))

@@ -13,8 +13,10 @@ var ErrMalformed = errors.New("malformed history")
 // A history is magic, one byte of formatVersion, and blocks. A block is a kind, a lane, the payload's
 // length and its CRC-32C (both 32 bits, little endian), and the payload.
 const (
-	magic            = "freshpath-history"
-	formatVersion    = 2
+	magic         = "freshpath-history"
+	formatVersion = 3
+	// minFormatVersion lacks only recordPage.
+	minFormatVersion = 2
 	blockHeaderBytes = 10
 	maxBlockBytes    = 64 << 20
 )
@@ -47,6 +49,8 @@ const (
 	recordRead = iota
 	recordReadBack
 	recordCommit
+	// recordPage is a recordRead that ends with a Page.
+	recordPage
 )
 
 // The flags of an answer. The low two bits are its Status.

@@ -116,6 +116,8 @@ type Read struct {
 	MeasuredAt time.Duration
 	Answers    []Answer
 	Scope      Scope
+	// Page is nil in a read of keys.
+	Page *Page
 	// IsReadBack marks the reads that end a run. Together they must cover every written key at or
 	// after its last write.
 	IsReadBack bool

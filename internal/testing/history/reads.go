@@ -62,6 +62,7 @@ func (b *reportBuilder) addReadTotals(totals *Report) {
 	b.VerifiedCount += totals.VerifiedCount
 	b.UnverifiedCount += totals.UnverifiedCount
 	b.ReadCount += totals.ReadCount
+	b.PageCount += totals.PageCount
 	b.SuspendedReadCount += totals.SuspendedReadCount
 	b.OverwrittenReadCount += totals.OverwrittenReadCount
 	for scope, count := range totals.SnapshotCounts {
@@ -106,6 +107,9 @@ func (l *laneChecker) checkRecord(record *sessionRecord) {
 	}
 	l.checkRead(record, session.floors)
 	l.checkSnapshots(record)
+	if record.page != nil {
+		l.checkPage(record)
+	}
 	for i := range record.answers {
 		if a := &record.answers[i]; a.isAnswered() {
 			floor := &session.floors[l.pathIndexes[a.tableIndex]]

@@ -170,6 +170,8 @@ func (s Session) RecordRead(read *Read) {
 	kind := byte(recordRead)
 	if read.IsReadBack {
 		kind = recordReadBack
+	} else if read.Page != nil {
+		kind = recordPage
 	}
 	buffer := append(s.appendRecordStart(l.sessions, kind, read.Start, read.End), byte(read.Scope))
 	var returnDelay uint64 // One more than the delay, so that zero is unknown.
@@ -187,6 +189,9 @@ func (s Session) RecordRead(read *Read) {
 			return
 		}
 		buffer = appendAnswer(buffer, &read.Answers[i], uint8(tableIndex), &previous)
+	}
+	if kind == recordPage {
+		buffer = appendPage(buffer, read)
 	}
 	l.sessions = buffer
 }

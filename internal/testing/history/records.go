@@ -81,6 +81,7 @@ type sessionRecord struct {
 	start, end time.Duration
 	answers    []answer
 	scope      Scope
+	page       *Page
 	// returnDelay is the time from Read.MeasuredAt to end, or negative if that is unknown.
 	returnDelay time.Duration
 	// index and writtenTables belong to recordCommit.
@@ -100,7 +101,7 @@ func (d *decoder) readSessionRecord(record *sessionRecord, offset time.Duration,
 				d.fail()
 			}
 		}
-	case recordRead, recordReadBack:
+	case recordRead, recordReadBack, recordPage:
 		record.scope = Scope(d.readByte())
 		if record.returnDelay = time.Duration(d.readUvarint()) - 1; record.returnDelay > record.end-record.start || record.scope > ScopeValues {
 			d.fail()
@@ -112,6 +113,9 @@ func (d *decoder) readSessionRecord(record *sessionRecord, offset time.Duration,
 				d.fail()
 			}
 			record.answers = append(record.answers, current)
+		}
+		if record.kind == recordPage {
+			record.page = d.readPage(len(record.answers))
 		}
 	default:
 		d.fail()

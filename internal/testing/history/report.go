@@ -67,6 +67,8 @@ type Report struct {
 	// OverwrittenReadCount is the part of ReadCount in which a fresh answer's own key had been overwritten
 	// more than the budget before. Each is also a violation of P2, which counts a write to any key.
 	OverwrittenReadCount int64
+	// PageCount is the part of ReadCount that has returned a page of a range.
+	PageCount int64
 	// SnapshotCounts is by Scope: the part of ReadCount in which two answers had to share an as-of.
 	SnapshotCounts [ScopeValues + 1]int64
 	// The numbers of transactions by outcome. ResolvedCount is the part of UnknownCount that was read.
@@ -151,8 +153,8 @@ func (r *Report) String() string {
 		RuleMonotonic: fmt.Sprintf("%d answers", answerCount),
 		RuleExplicit:  fmt.Sprintf("%d keys degraded or refused", labelledCount),
 		RuleCapped:    fmt.Sprintf("%d samples, peak %d escalations in one second, cap %d", r.SampleCount, r.PeakEscalationCount, r.MaxEscalationRate),
-		RuleSnapshot: fmt.Sprintf("%d batches table by table, %d as a whole, %d by their values alone",
-			r.SnapshotCounts[ScopeTable], r.SnapshotCounts[ScopeBatch], r.SnapshotCounts[ScopeValues]),
+		RuleSnapshot: fmt.Sprintf("%d batches table by table, %d as a whole, %d by their values alone, %d pages",
+			r.SnapshotCounts[ScopeTable], r.SnapshotCounts[ScopeBatch], r.SnapshotCounts[ScopeValues], r.PageCount),
 		RuleCoverage: fmt.Sprintf("other writes: %d conflicts, %d rejected, %d unknown (%d resolved by reads)",
 			r.ConflictCount, r.RejectedCount, r.UnknownCount, r.ResolvedCount),
 	} {

@@ -90,7 +90,8 @@ func (table timelineTable) findOrCreate(key string) *timeline {
 type stateIndex struct {
 	header *Header
 	// tables is by table index. It holds nil for a view that the checker cannot evaluate.
-	tables []timelineTable
+	tables       []timelineTable
+	sortedTables []sortedTimelines
 	// knownFrom is the index of Recorder.DeclareKnownState, or noIndex.
 	knownFrom uint64
 	// firstIndex is the lowest recorded commit index. Inherited versions are below it.
@@ -136,6 +137,7 @@ func (c *checker) buildStateIndex(ctx context.Context, transactions []*transacti
 		}
 	}
 	s.tables = make([]timelineTable, len(c.header.Tables))
+	s.sortedTables = make([]sortedTimelines, len(c.header.Tables))
 	return s, runParallel(ctx, len(s.tables), func(tableIndex int) error {
 		table := &c.header.Tables[tableIndex]
 		if len(table.Inputs) == 0 {

@@ -20,6 +20,7 @@ var defaultViews = map[string]func() viewEvaluator{
 	"aisle_stock":  func() viewEvaluator { return newSumView("in_stock_count", extractAisleStock) },
 	"sku_sales":    func() viewEvaluator { return newSumView("order_count", extractSale) },
 	"best_sellers": func() viewEvaluator { return newBestSellersView() },
+	"sales":        func() viewEvaluator { return salesView{map[string]string{}, map[string][]byte{}} },
 }
 
 // buildViewTable replays the transactions and keeps each row's state at every transaction boundary.

@@ -86,7 +86,8 @@ func List() []Scenario {
 		{"fleet", "841 nodes through each kind of fault", setup{isFleet: true}, runFleet},
 		{"fleet-cold", "841 nodes, whose 600 empty caches get the whole load at once", setup{isFleet: true}, runColdFleet},
 		{"fleet-hot-store", "841 nodes, and one store with 20% of all requests", setup{isFleet: true, hotStoreShare: hotStoreShare}, runHotStore},
-		{"random", "random faults of every kind, for two minutes", setup{shape: withGateways, wideReadShare: 0.2}, runRandomFaults},
+		{"random", "random faults of every kind, for two minutes",
+			setup{shape: withGateways, wideReadShare: 0.2, pageShare: 0.1}, runRandomFaults},
 		{"random-no-gateways", "random, on the default cluster and with the plain mix", setup{}, runRandomFaults},
 	}
 }

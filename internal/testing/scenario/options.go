@@ -116,8 +116,8 @@ type setup struct {
 	capShare                                   float64
 	hasNoBypass, hasSmallBypass, hasSmallDisks bool
 	// isFleet selects localcluster.FleetShape, with storesPerShard.
-	isFleet                      bool
-	hotStoreShare, wideReadShare float64
+	isFleet                                 bool
+	hotStoreShare, wideReadShare, pageShare float64
 	// coreCount is the default of Options.CoreCount.
 	coreCount int
 	// clientCount is the workload.Target.ClientCount.

@@ -46,6 +46,7 @@ func (r *run) runTraffic() (err error) {
 	options := workload.Options{
 		Config: r.config, Catalog: r.options.computeCatalog(), Rates: r.options.computeRates(), Seed: r.options.Seed, History: historyFile,
 		HotStoreShare: r.scenario.setup.hotStoreShare, WideReadShare: r.scenario.setup.wideReadShare,
+		PageShare: r.scenario.setup.pageShare,
 		OnInterval: func(interval *workload.Interval) {
 			timeline.WriteInterval(interval)
 			if !interval.IsPartial() {

@@ -58,15 +58,28 @@ type regionSwitchingSession struct {
 	regionCount int
 }
 
-func (s regionSwitchingSession) Read(ctx context.Context, answers []history.Answer) (time.Time, error) {
+func (s regionSwitchingSession) moveSometimes() error {
 	if rand.IntN(regionMovePeriod) == 0 {
-		if err := s.MoveTo(rand.IntN(s.regionCount)); err != nil {
-			return time.Time{}, err
-		}
+		return s.MoveTo(rand.IntN(s.regionCount))
+	}
+	return nil
+}
+
+func (s regionSwitchingSession) Read(ctx context.Context, answers []history.Answer) (time.Time, error) {
+	if err := s.moveSometimes(); err != nil {
+		return time.Time{}, err
 	}
 	return s.Session.Read(ctx, answers)
 }
 
 func (s regionSwitchingSession) ReadSnapshot(ctx context.Context, answers []history.Answer) (history.Scope, time.Time, error) {
 	return s.Session.(workload.SnapshotReader).ReadSnapshot(ctx, answers)
+}
+
+// ReadPage moves the session between two pages too.
+func (s regionSwitchingSession) ReadPage(ctx context.Context, query *history.Page, cursor string) (freshpath.Page, error) {
+	if err := s.moveSometimes(); err != nil {
+		return freshpath.Page{}, err
+	}
+	return s.Session.(workload.PageReader).ReadPage(ctx, query, cursor)
 }

@@ -32,6 +32,7 @@ func TestNegativeControls(t *testing.T) {
 		negativecontrol.MixedSnapshots:     "P6 snapshot",
 		negativecontrol.FalseAbsences:      "true as-of",
 		negativecontrol.UnjoinedPartitions: "true as-of",
+		negativecontrol.OmittedPageRows:    "true as-of",
 	} {
 		t.Run(string(control), func(t *testing.T) {
 			t.Parallel()

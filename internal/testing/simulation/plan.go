@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/testing/history"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
@@ -29,6 +31,7 @@ type plan struct {
 	rates            workload.Rates
 	sessionCount     int
 	wideReadShare    float64
+	pageShare        float64
 	usesRedisClients bool
 	commitTimeout    time.Duration
 	// faultDuration is the length of the phase with faults, and meanFaultGap the time between two.
@@ -79,6 +82,14 @@ func drawPlan(random *rand.Rand) plan {
 	return p
 }
 
+// drawPages adds range reads to two seeds of three, and a view with order_by to half of those.
+func (p *plan) drawPages(random *rand.Rand) {
+	if p.pageShare = pickOne(random, 0, 0.1, 0.3); p.pageShare > 0 && random.IntN(2) == 0 {
+		path := "  sales: {tables: [sales], budget: 2s, policy: " + pickOne(random, "refuse", "degrade") + "}\n"
+		p.promisesText = "views:\n  " + history.SalesView + strings.Replace(p.promisesText, "paths:\n", "paths:\n"+path, 1)
+	}
+}
+
 // drawPromises returns budgets that are short enough for a fault to exceed them. It has the card
 // view, and each other default view in one seed of three.
 func drawPromises(random *rand.Rand) string {
@@ -109,6 +120,6 @@ func (p *plan) String() string {
 	for _, kind := range p.faultKinds {
 		kindNames = append(kindNames, kind.name)
 	}
-	return fmt.Sprintf("shape=%+v region_delay=%v local_delay=%v sync_latency=%v disk_bytes=%d catalog=%+v rates=%+v sessions=%d wide_read_share=%v uses_redis_clients=%v commit_timeout=%v max_stall=%v faults=%v\n%s",
-		p.shape, p.regionDelay, p.localDelay, p.syncLatency, p.diskBytes, p.catalog, p.rates, p.sessionCount, p.wideReadShare, p.usesRedisClients, p.commitTimeout, p.maxStall, kindNames, p.promisesText+p.tuningText)
+	return fmt.Sprintf("shape=%+v region_delay=%v local_delay=%v sync_latency=%v disk_bytes=%d catalog=%+v rates=%+v sessions=%d wide_read_share=%v page_share=%v uses_redis_clients=%v commit_timeout=%v max_stall=%v faults=%v\n%s",
+		p.shape, p.regionDelay, p.localDelay, p.syncLatency, p.diskBytes, p.catalog, p.rates, p.sessionCount, p.wideReadShare, p.pageShare, p.usesRedisClients, p.commitTimeout, p.maxStall, kindNames, p.promisesText+p.tuningText)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/testing/history"
@@ -83,7 +84,6 @@ func (s *redisSession) ReadSnapshot(ctx context.Context, answers []history.Answe
 	return history.ScopeValues, time.Time{}, err
 }
 
-// readResults adds the round trip to each age, as a careful caller does, and refuses what has expired by then.
 func (s *redisSession) readResults(ctx context.Context, answers []history.Answer, options ...any) error {
 	command := []any{"FMGET", len(answers)}
 	for i := range answers {
@@ -96,20 +96,53 @@ func (s *redisSession) readResults(ctx context.Context, answers []history.Answer
 	results, err := s.sendCommand(ctx, append(command, options...))
 	for i, result := range results {
 		fields, answer := result.([]any), &answers[i]
-		ageMilliseconds := fields[4].(int64)
-		path, age := s.findTable(answer.Key).Path, time.Duration(ageMilliseconds)*time.Millisecond+time.Since(sentAt)
-		switch {
-		case fields[0] == "fresh" && age <= path.Limits.Budget:
-			answer.Status = history.StatusFresh
-		case fields[0] == "degraded" && age <= path.Limits.MaxStale:
-			answer.Status = history.StatusDegraded
-		default:
-			err = fmt.Errorf("FMGET key=%s: status=%v age=%v: %.100v", answer.Key, fields[0], age, fields[1])
+		if refusal := s.acceptLabel(answer, fields, sentAt); refusal != nil {
+			err = refusal
 			continue
 		}
 		value, isFound := fields[1].(string)
-		answer.Found, answer.Value, answer.Version, answer.AsOf, answer.Age = isFound, []byte(value), uint64(fields[2].(int64)), uint64(fields[3].(int64)), age
-		s.floors[path] = max(s.floors[path], answer.AsOf)
+		answer.Found, answer.Value, answer.Version = isFound, []byte(value), uint64(fields[2].(int64))
 	}
 	return err
+}
+
+// acceptLabel sets the status, as-of and age of answer from the fields of a result or a page, or returns its refusal.
+// It adds the round trip to the age, as a careful caller does, and refuses what has expired by then.
+func (s *redisSession) acceptLabel(answer *history.Answer, fields []any, sentAt time.Time) error {
+	path, age := s.findTable(answer.Key).Path, time.Duration(fields[4].(int64))*time.Millisecond+time.Since(sentAt)
+	switch {
+	case fields[0] == "fresh" && age <= path.Limits.Budget:
+		answer.Status = history.StatusFresh
+	case fields[0] == "degraded" && age <= path.Limits.MaxStale:
+		answer.Status = history.StatusDegraded
+	default:
+		return fmt.Errorf("key=%s: status=%v age=%v: %.100v", answer.Key, fields[0], age, fields[1])
+	}
+	answer.AsOf, answer.Age = uint64(fields[3].(int64)), age
+	s.floors[path] = max(s.floors[path], answer.AsOf)
+	return nil
+}
+
+// ReadPage uses FRANGE.
+func (s *redisSession) ReadPage(ctx context.Context, query *history.Page, cursor string) (page freshpath.Page, _ error) {
+	command := []any{"FRANGE", query.Prefix, "LIMIT", query.Limit, "CURSOR", cursor}
+	if query.IsReverse {
+		command = append(command, "REVERSE")
+	}
+	sentAt, label := time.Now(), history.Answer{Key: query.Prefix}
+	fields, err := s.sendCommand(ctx, append(command, "AFTER", s.floors[s.findTable(query.Prefix).Path]))
+	if err == nil {
+		err = s.acceptLabel(&label, fields, sentAt)
+	}
+	if err != nil {
+		return page, err
+	}
+	page = freshpath.Page{AsOf: label.AsOf, Age: label.Age, Degraded: label.Status == history.StatusDegraded}
+	page.NextCursor, _ = fields[2].(string)
+	for _, element := range fields[1].([]any) {
+		row := element.([]any)
+		page.Rows = append(page.Rows,
+			freshpath.Row{Key: row[0].(string), Value: []byte(row[1].(string)), Version: uint64(row[2].(int64))})
+	}
+	return page, nil
 }

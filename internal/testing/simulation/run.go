@@ -29,6 +29,7 @@ func Run(ctx context.Context, seed uint64, output io.Writer) error {
 	random := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(random)
 	p.maxStall = time.Duration(pickOne(rand.New(rand.NewPCG(seed, 1)), 0, 3, 10, 30)) * time.Millisecond
+	p.drawPages(rand.New(rand.NewPCG(seed, 2)))
 	return runPlan(ctx, p, seed, output, func(c *cluster) error { return c.runRandomFaults(ctx, random) })
 }
 
@@ -73,7 +74,8 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64, recorded io.Writ
 	c.logger.Info("the history starts")
 	driver, err := workload.New(workload.Options{
 		Store: store, Config: c.config, Catalog: c.plan.catalog, Rates: c.plan.rates, Seed: seed,
-		SessionCount: c.plan.sessionCount, WideReadShare: c.plan.wideReadShare, History: recorded,
+		SessionCount: c.plan.sessionCount, WideReadShare: c.plan.wideReadShare, PageShare: c.plan.pageShare,
+		History: recorded,
 	})
 	if err != nil {
 		return errors.Join(err, clients.Close())

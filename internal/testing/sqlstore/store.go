@@ -32,6 +32,7 @@ type store struct {
 // clientSession is a session of a workload.ClientStore.
 type clientSession interface {
 	workload.Session
+	workload.PageReader
 	RaiseFloor(path string, index uint64) error
 }
 

@@ -44,6 +44,8 @@ type Options struct {
 	// WideReadShare replaces this share of the reads with batches over several stores and tables, half of
 	// which ask for one snapshot of all keys. The Betterfield mix has none.
 	WideReadShare float64
+	// PageShare replaces this share of the reads with up to three pages of a range. The Betterfield mix has none.
+	PageShare float64
 	// History receives the history. Nil discards it.
 	History io.Writer
 	// EscalationCounters are by source node. They are read every SamplePeriod during Run.
@@ -112,9 +114,11 @@ func New(options Options) (*Driver, error) {
 	if err := errors.Join(options.Catalog.validate(), options.Rates.Validate(), options.Share.validate(options.Catalog, options.HotStoreShare)); err != nil {
 		return nil, err
 	}
-	if options.SessionCount < 0 || options.SamplePeriod < 0 || !(min(options.HotStoreShare, options.WideReadShare) >= 0 && max(options.HotStoreShare, options.WideReadShare) <= 1) {
-		return nil, fmt.Errorf("invalid options: sessions=%d and sample_period=%v must not be negative, and hot_store_share=%v and wide_read_share=%v must be from 0 to 1",
-			options.SessionCount, options.SamplePeriod, options.HotStoreShare, options.WideReadShare)
+	shares := []float64{options.HotStoreShare, options.WideReadShare, options.PageShare}
+	if options.SessionCount < 0 || options.SamplePeriod < 0 || !(slices.Min(shares) >= 0 && slices.Max(shares) <= 1) {
+		return nil, fmt.Errorf("invalid options: sessions=%d and sample_period=%v must not be negative, "+
+			"and hot_store_share=%v, wide_read_share=%v and page_share=%v must be from 0 to 1",
+			options.SessionCount, options.SamplePeriod, options.HotStoreShare, options.WideReadShare, options.PageShare)
 	}
 	options.SessionCount = max(options.Store.CountRegions(), cmp.Or(options.SessionCount, DefaultSessionCount))
 	options.SamplePeriod = cmp.Or(options.SamplePeriod, DefaultSamplePeriod)
@@ -170,7 +174,8 @@ func NewHistoryHeader(cfg *config.Config) history.Header {
 		if view := configured.View; view != nil {
 			original := defaults.FindTable([]byte(configured.Name))
 			entry.Inputs = view.BaseTables
-			entry.IsDefaultView = original != nil && original.View != nil && hasSameDefinition(original.View, view)
+			entry.IsDefaultView = original != nil && original.View != nil && hasSameDefinition(original.View, view) ||
+				configured.Name == salesTable && hasSameDefinition(getSalesView(), view)
 		}
 		header.Tables = append(header.Tables, entry)
 	}

@@ -98,6 +98,9 @@ func (w *worker) planWideRead() int {
 }
 
 func (w *worker) planRead() int {
+	if share := w.options.PageShare; share > 0 && w.random.Float64() < share {
+		return w.planPages()
+	}
 	if share := w.options.WideReadShare; share > 0 && w.random.Float64() < share {
 		return w.planWideRead()
 	}
@@ -119,6 +122,10 @@ func (w *worker) planAggregateRead() int {
 }
 
 func (w *worker) executeRead(ctx context.Context) {
+	if w.page.Prefix != "" {
+		w.runAsShopper(func(u user) { w.readPages(ctx, u) })
+		return
+	}
 	w.runAsShopper(func(u user) { w.measureRead(ctx, u, w.seriesIndex) })
 }
 

@@ -45,11 +45,13 @@ type worker struct {
 	writeKind        writeKind
 	requestsSnapshot bool
 	rows             []row
-	buffer           []byte
-	keyEnds          []int
-	read             history.Read
-	readBuffer       freshpath.Buffer
-	write            history.Write
+	// page has a prefix if the request reads a range.
+	page       history.Page
+	buffer     []byte
+	keyEnds    []int
+	read       history.Read
+	readBuffer freshpath.Buffer
+	write      history.Write
 }
 
 func (d *Driver) newWorker(index, regionIndex int) *worker {
@@ -61,6 +63,7 @@ func (d *Driver) newWorker(index, regionIndex int) *worker {
 func (w *worker) beginRequest(a arrival) {
 	w.source.Seed(w.options.Seed, a.seed)
 	w.scheduledAt, w.rows, w.requestsSnapshot = a.scheduledAt, w.rows[:0], false
+	w.page.Prefix = ""
 }
 
 // runAsShopper calls run with a random shopper of the worker's region, or now and then of any
