@@ -154,12 +154,12 @@ func (h *Harness) measureThroughput(ctx context.Context, s *server, runName stri
 	watch.Sleep(ctx, h.Warmup)
 	var profile errgroup.Group
 	profile.Go(func() error { return h.saveProfile(ctx, s, runName) })
-	startUsage, startErr := readUsage(s.pid)
+	startUsage, startErr := s.readUsage()
 	ownStartUsage, _ := readUsage(os.Getpid())
 	startCount, startedAt := getCount(), time.Now()
 	watch.Sleep(ctx, h.Duration)
 	count, elapsed := float64(getCount()-startCount), time.Since(startedAt)
-	endUsage, endErr := readUsage(s.pid)
+	endUsage, endErr := s.readUsage()
 	result := throughput{perSecond: count / elapsed.Seconds(), perCPUSecond: count / (endUsage.cpuSeconds - startUsage.cpuSeconds)}
 	ownEndUsage, ownErr := readUsage(os.Getpid())
 	result.generatorCores = (ownEndUsage.cpuSeconds - ownStartUsage.cpuSeconds) / elapsed.Seconds()

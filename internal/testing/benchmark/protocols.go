@@ -107,6 +107,7 @@ type connection struct {
 	reader   *bufio.Reader
 	contents *contents
 	scratch  []byte
+	request  []byte
 	// stamp holds the version, as-of, age and TTL of the last result.
 	stamp [4]int
 }
