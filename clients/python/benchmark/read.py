@@ -32,15 +32,32 @@ def compare_reads(redis_client: redis.Redis, key_count: int) -> None:
     session.commit(sets=dict.fromkeys(keys, VALUE))
     read_bare = partial(redis_client.get, keys[0]) if key_count == 1 else partial(redis_client.mget, keys)
     read_session = partial(session.get, keys[0]) if key_count == 1 else partial(session.get_many, keys)
-    rounds = [(measure_microseconds(read_bare), measure_microseconds(read_session)) for _ in range(ROUND_COUNT)]
     if not all(isinstance(result, freshpath.Result) and result.value == VALUE for result in session.get_many(keys)):
         sys.exit(f"a read of key_count={key_count} was refused or has another value")
+    print_comparison(f"keys={key_count}", read_bare, read_session)
+
+
+def print_comparison(name: str, read_bare: Callable[[], object], read_session: Callable[[], object]) -> None:
+    rounds = [(measure_microseconds(read_bare), measure_microseconds(read_session)) for _ in range(ROUND_COUNT)]
     bare, wrapped = map(statistics.median, zip(*rounds, strict=True))
     ratio = statistics.median(session_time / bare_time for bare_time, session_time in rounds)
-    print(f"keys={key_count} redis-py={bare:.1f}µs session={wrapped:.1f}µs median_ratio={ratio:.2f}")
+    print(f"{name} redis-py={bare:.1f}µs session={wrapped:.1f}µs median_ratio={ratio:.2f}")
+
+
+def compare_pages(redis_client: redis.Redis, row_count: int) -> None:
+    prefix = f"order:{{u{row_count}}}:"
+    session = freshpath.Client(redis_client).create_session()
+    keys = [f"{prefix}{i:04}" for i in range(row_count)]
+    session.commit(sets=dict.fromkeys(keys, VALUE))
+    if [row.key for row in session.get_range(prefix, limit=row_count).rows] != keys:
+        sys.exit(f"a page of row_count={row_count} has other keys")
+    read_page = partial(session.get_range, prefix, limit=row_count)
+    print_comparison(f"rows={row_count}", partial(redis_client.mget, keys), read_page)
 
 
 if __name__ == "__main__":
     with redis.Redis("127.0.0.1", int(sys.argv[1]) if len(sys.argv) > 1 else 7001) as connected:
         for count in (1, 10, 100):
             compare_reads(connected, count)
+        for count in (1, 24, 1000):
+            compare_pages(connected, count)

@@ -24,6 +24,17 @@ function findMedian(values: number[]): number {
   return values.sort((a, b) => a - b)[values.length >> 1];
 }
 
+async function printComparison(name: string, readBare: () => Promise<unknown>, readSession: typeof readBare): Promise<void> {
+  const rounds: number[][] = [];
+  for (let round = -warmupRoundCount; round < roundCount; round++) {
+    rounds.push([await measureMicroseconds(readBare), await measureMicroseconds(readSession)]);
+  }
+  rounds.splice(0, warmupRoundCount);
+  const [bare, wrapped] = [0, 1].map((i) => findMedian(rounds.map((round) => round[i])).toFixed(1));
+  const ratio = findMedian(rounds.map(([bareTime, sessionTime]) => sessionTime / bareTime)).toFixed(2);
+  console.log(`${name} ioredis=${bare}µs session=${wrapped}µs median_ratio=${ratio}`);
+}
+
 const redis = new Redis(port, "127.0.0.1");
 const client = new Client(redis);
 for (const keyCount of [1, 10, 100]) {
@@ -32,17 +43,18 @@ for (const keyCount of [1, 10, 100]) {
   await session.commit({ sets: Object.fromEntries(keys.map((key) => [key, value])) });
   const readBare = keyCount === 1 ? () => redis.getBuffer(keys[0]) : () => redis.mgetBuffer(keys);
   const readSession = keyCount === 1 ? () => session.get(keys[0]) : () => session.getMany(keys);
-  const rounds: number[][] = [];
-  for (let round = -warmupRoundCount; round < roundCount; round++) {
-    rounds.push([await measureMicroseconds(readBare), await measureMicroseconds(readSession)]);
-  }
-  rounds.splice(0, warmupRoundCount);
   const results = await session.getMany(keys);
   if (results.some((result) => result instanceof StaleError || String(result.value) !== value)) {
     throw new Error(`a read of keyCount=${keyCount} was refused or has another value`);
   }
-  const [bare, wrapped] = [0, 1].map((i) => findMedian(rounds.map((round) => round[i])).toFixed(1));
-  const ratio = findMedian(rounds.map(([bareTime, sessionTime]) => sessionTime / bareTime)).toFixed(2);
-  console.log(`keys=${keyCount} ioredis=${bare}µs session=${wrapped}µs median_ratio=${ratio}`);
+  await printComparison(`keys=${keyCount}`, readBare, readSession);
+}
+for (const limit of [1, 24, 1000]) {
+  const [prefix, session] = [`order:{u${limit}}:`, await client.createSession()];
+  const keys = Array.from({ length: limit }, (_, i) => prefix + String(i).padStart(4, "0"));
+  await session.commit({ sets: Object.fromEntries(keys.map((key) => [key, value])) });
+  const { rows } = await session.getRange(prefix, { limit });
+  if (rows.map(({ key }) => key).join() !== keys.join()) throw new Error(`a page of limit=${limit} has other keys`);
+  await printComparison(`rows=${limit}`, () => redis.mgetBuffer(keys), () => session.getRange(prefix, { limit }));
 }
 redis.disconnect();

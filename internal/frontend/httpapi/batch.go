@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
@@ -232,13 +231,8 @@ func appendValue(body []byte, answer *lookup.Answer, valueEncoding encoding) []b
 	case !answer.Found:
 		return append(body, `,"found":false,"value":null`...)
 	case valueEncoding == encodingBase64:
-		body = base64.StdEncoding.AppendEncode(append(body, `,"found":true,"value":"`...), answer.Value)
-	case isPlainText(answer.Value):
-		body = append(append(body, `,"found":true,"value":"`...), answer.Value...)
-	case utf8.Valid(answer.Value):
-		return gjson.AppendJSONString(append(body, `,"found":true,"value":`...), string(answer.Value))
+		return append(base64.StdEncoding.AppendEncode(append(body, `,"found":true,"value":"`...), answer.Value), '"')
 	default:
-		body = base64.StdEncoding.AppendEncode(append(body, `,"found":true,"value":null,"value_base64":"`...), answer.Value)
+		return appendBytesField(append(body, `,"found":true,`...), "value", answer.Value)
 	}
-	return append(body, '"')
 }

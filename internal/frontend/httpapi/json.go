@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
@@ -87,21 +89,47 @@ func checkRepeatedNames(value gjson.Result, isStruct bool) error {
 	return nil
 }
 
-// isPlainText reports whether text is ASCII that a JSON string holds without escapes. It tests eight
-// bytes at a time: subtracting from a byte sets its top bit if it was smaller.
-func isPlainText(text []byte) bool {
+// findSpecialBytes marks the top bit of the first byte of word that is not ASCII or needs an escape in a JSON string, and
+// of no earlier one. Subtracting from a byte sets its top bit if it was smaller.
+func findSpecialBytes(word uint64) uint64 {
 	const ones, topBits = 0x01010101_01010101, 0x80808080_80808080
-	var flags uint64
-	addWord := func(word uint64) {
-		flags |= word | (word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)
+	return (word | (word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)) & topBits
+}
+
+// countPlainBytes returns the length of the start of text that a JSON string holds without escapes, and that is ASCII.
+func countPlainBytes(text []byte) (count int) {
+	for ; count+8 <= len(text); count += 8 {
+		if flags := findSpecialBytes(binary.LittleEndian.Uint64(text[count:])); flags != 0 {
+			return count + bits.TrailingZeros64(flags)/8
+		}
 	}
-	for ; len(text) >= 8; text = text[8:] {
-		addWord(binary.LittleEndian.Uint64(text))
+	for count < len(text) && byte(findSpecialBytes(uint64(text[count]))) == 0 {
+		count++
 	}
-	for _, character := range text {
-		addWord(uint64(character) * ones)
+	return count
+}
+
+func isPlainText(text []byte) bool { return countPlainBytes(text) == len(text) }
+
+// appendBytesField appends the member name, which is null beside name_base64 unless data is UTF-8. The quotes of a
+// value that is itself JSON take a third of the time of gjson.AppendJSONString here.
+func appendBytesField(body []byte, name string, data []byte) []byte {
+	body = append(append(append(body, '"'), name...), `":"`...)
+	start := len(body) - len(`"`)
+	for remaining := data; ; {
+		count := countPlainBytes(remaining)
+		if body = append(body, remaining[:count]...); count == len(remaining) {
+			return append(body, '"')
+		} else if remaining[count] != '"' && remaining[count] != '\\' {
+			break
+		}
+		body, remaining = append(body, '\\', remaining[count]), remaining[count+1:]
 	}
-	return flags&topBits == 0
+	if utf8.Valid(data) {
+		return gjson.AppendJSONString(body[:start], string(data))
+	}
+	body = append(append(append(body[:start], `null,"`...), name...), `_base64":"`...)
+	return append(base64.StdEncoding.AppendEncode(body, data), '"')
 }
 
 // cutPlainKeys splits a body that starts with the field keys, if all of them are plain text. rest

@@ -67,3 +67,17 @@ type resultJSON struct {
 type readReply struct {
 	Results []resultJSON `json:"results"`
 }
+
+func FuzzAppendBytesField(f *testing.F) {
+	for _, seed := range []string{"", "plain", `{"a":"\\"}`, `12345678"1234567\`, "\"\n", "\"é", "\"\xff", "\x7f\x00"} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var decoded struct {
+			Value  string
+			Base64 []byte `json:"value_base64"`
+		}
+		require.NoError(t, json.Unmarshal(append(appendBytesField([]byte("{"), "value", data), '}'), &decoded))
+		require.Equal(t, string(data), decoded.Value+string(decoded.Base64))
+	})
+}

@@ -1,15 +1,11 @@
 package httpapi
 
 import (
-	"encoding/base64"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
-	"unicode/utf8"
-
-	"github.com/tidwall/gjson"
 
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/paging"
@@ -99,19 +95,4 @@ func (a *api) encodePage(read *batchRead) error {
 	}
 	read.body = append(append(body, label.suffix[:len(label.suffix)-len(",")]...), '\n')
 	return nil
-}
-
-// appendBytesField appends the member name, which is null beside name_base64 unless data is UTF-8.
-func appendBytesField(body []byte, name string, data []byte) []byte {
-	body = append(append(append(body, '"'), name...), `":`...)
-	switch {
-	case isPlainText(data):
-		body = append(append(body, '"'), data...)
-	case utf8.Valid(data):
-		return gjson.AppendJSONString(body, string(data))
-	default:
-		body = append(append(append(body, `null,"`...), name...), `_base64":"`...)
-		body = base64.StdEncoding.AppendEncode(body, data)
-	}
-	return append(body, '"')
 }

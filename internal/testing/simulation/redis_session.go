@@ -109,7 +109,8 @@ func (s *redisSession) readResults(ctx context.Context, answers []history.Answer
 // acceptLabel sets the status, as-of and age of answer from the fields of a result or a page, or returns its refusal.
 // It adds the round trip to the age, as a careful caller does, and refuses what has expired by then.
 func (s *redisSession) acceptLabel(answer *history.Answer, fields []any, sentAt time.Time) error {
-	path, age := s.findTable(answer.Key).Path, time.Duration(fields[4].(int64))*time.Millisecond+time.Since(sentAt)
+	ageMilliseconds := fields[4].(int64)
+	path, age := s.findTable(answer.Key).Path, time.Duration(ageMilliseconds)*time.Millisecond+time.Since(sentAt)
 	switch {
 	case fields[0] == "fresh" && age <= path.Limits.Budget:
 		answer.Status = history.StatusFresh

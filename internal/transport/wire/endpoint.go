@@ -147,30 +147,32 @@ type Endpoint struct {
 
 	pacer pacer
 
-	mutex     sync.Mutex
-	clusterID string
+	mutex sync.Mutex
+	// clusterID is set once, under mutex.
+	clusterID atomic.Pointer[string]
 }
 
 // GetClusterID returns the cluster ID, or "" before it is known.
 func (e *Endpoint) GetClusterID() string {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.clusterID
+	if clusterID := e.clusterID.Load(); clusterID != nil {
+		return *clusterID
+	}
+	return ""
 }
 
 // AdoptClusterID sets the cluster ID once. A different one afterwards is ErrClusterMismatch.
 func (e *Endpoint) AdoptClusterID(clusterID string) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.clusterID != "" {
-		return checkClusterID(e.clusterID, clusterID)
+	if known := e.GetClusterID(); known != "" {
+		return checkClusterID(known, clusterID)
 	}
 	if e.SaveClusterID != nil {
 		if err := e.SaveClusterID(clusterID); err != nil {
 			return fmt.Errorf("save cluster ID: %w", err)
 		}
 	}
-	e.clusterID = clusterID
+	e.clusterID.Store(&clusterID)
 	return nil
 }
 

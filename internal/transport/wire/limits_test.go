@@ -17,7 +17,7 @@ import (
 
 func dialLimitedServer(t *testing.T, handler Handler) (*Endpoint, *Conn) {
 	network := simnet.New()
-	server := NewServer(&Endpoint{clusterID: "cluster"})
+	server := NewServer(joinCluster(t, &Endpoint{}))
 	server.maxConnections = 1
 	server.Handle(ServiceClient, handler)
 	listener, err := network.Listen(t.Context(), "server")

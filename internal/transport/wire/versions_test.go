@@ -15,8 +15,13 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
 
+func joinCluster(t testing.TB, endpoint *Endpoint) *Endpoint {
+	require.NoError(t, endpoint.AdoptClusterID("cluster"))
+	return endpoint
+}
+
 func newNodeEndpoint(t *testing.T, network Network, name string, newest version.Cluster) *Endpoint {
-	endpoint := &Endpoint{Network: network, Self: topology.Node{Name: name}, clusterID: "cluster"}
+	endpoint := joinCluster(t, &Endpoint{Network: network, Self: topology.Node{Name: name}})
 	endpoint.ClusterVersion.Supported = version.Range[version.Cluster]{Min: 1, Max: newest}
 	require.NoError(t, endpoint.ClusterVersion.Activate("the test", 1))
 	return endpoint

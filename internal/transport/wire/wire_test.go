@@ -125,7 +125,7 @@ func FuzzServeSocket(f *testing.F) {
 	hello := `{"version":5,"service":"read","service_versions":{"min":1,"max":1}}`
 	f.Add(slices.Concat([]byte{MagicByte, byte(len(hello)), 0, 0, 0, 0}, []byte(hello), []byte{2, 0, 0, 0, byte(methodEcho), 1, 'x'}))
 	f.Add([]byte{MagicByte, 0xFF, 0xFF, 0xFF, 0xFF, 0})
-	server := NewServer(&Endpoint{clusterID: "cluster"})
+	server := NewServer(joinCluster(f, &Endpoint{}))
 	server.Handle(ServiceRead, serveTestCalls)
 	server.Handle(ServiceClient, serveTestCalls)
 	f.Fuzz(func(t *testing.T, input []byte) {
