@@ -136,8 +136,8 @@ func (c *clusterHostCommand) Run(ctx context.Context, access *accessFlags) (err 
 type clusterRestartCommand struct {
 	Nodes []string `arg:"" optional:"" help:"Names, roles or regions (default: every node)."`
 	fleetFlags
-	Parallel int           `default:"1" help:"How many nodes with disjoint slots may restart at once."`
-	Pause    time.Duration `default:"1s" help:"Time between two restarts, in which a cache warms."`
+	Parallel int           `help:"The most nodes that restart at once (default: one of each shard)."`
+	Pause    time.Duration `default:"1s" help:"Time between two batches, in which a cache warms."`
 	Timeout  time.Duration `default:"2m" help:"How long a node may take to be ready again."`
 }
 

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -14,14 +15,14 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// RestartNodes makes each of nodes start its executable again. It restarts up to maxParallel nodes at
-// once that hold disjoint slots, and only while their alternatives are ready. After each batch it waits
+// RestartNodes makes each of nodes start its executable again. It restarts nodes of one role with disjoint slots at
+// once, up to maxParallel unless that is zero, and only while their alternatives are ready. After each batch it waits
 // for readiness and then for pause. It stops at the first node that does not return.
 func (f *Fleet) RestartNodes(ctx context.Context, nodes []topology.Node, maxParallel int, pause time.Duration) error {
 	remaining := orderForRestart(ctx, nodes)
 	for len(remaining) > 0 {
 		var batch []topology.Node
-		batch, remaining = takeBatch(remaining, maxParallel)
+		batch, remaining = takeBatch(remaining, cmp.Or(maxParallel, len(nodes)))
 		startedAt := time.Now()
 		if err := f.restartBatch(ctx, batch); err != nil {
 			return fmt.Errorf("the restart has stopped with %d of %d nodes done: %w", len(nodes)-len(remaining)-len(batch), len(nodes), err)

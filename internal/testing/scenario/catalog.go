@@ -84,6 +84,8 @@ func List() []Scenario {
 		{"cache-disk", "a cache's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleCache) }},
 		{"power-loss", "every node rebooted at once, and one source member on an old copy", setup{}, runPowerLoss},
 		{"fleet", "841 nodes through each kind of fault", setup{isFleet: true}, runFleet},
+		{"fleet-operations", "841 nodes through status, config apply and a rolling restart",
+			setup{isFleet: true}, runFleetOperations},
 		{"fleet-cold", "841 nodes, whose 600 empty caches get the whole load at once", setup{isFleet: true}, runColdFleet},
 		{"fleet-hot-store", "841 nodes, and one store with 20% of all requests", setup{isFleet: true, hotStoreShare: hotStoreShare}, runHotStore},
 		{"random", "random faults of every kind, for two minutes",

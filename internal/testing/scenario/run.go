@@ -126,8 +126,13 @@ func (r *run) runCluster() (err error) {
 	rates := r.options.computeRates()
 	r.printLine("%s: %s\n%d nodes, round trips %v, %.0f reads/s, %.0f writes/s, max_rate %d, max_memory %d MiB", r.scenario.Name, r.scenario.Summary,
 		options.Shape.CountNodes(), options.RoundTrips, rates.Reads, rates.Writes, r.config.Escalation.MaxRate, r.config.Cache.MaxMemory>>20)
+	startedAt := time.Now()
 	if r.cluster, err = localcluster.Start(r.ctx, options); err != nil {
 		return err
+	}
+	if r.options.isFleet {
+		r.printLine("ready after %.1fs", time.Since(startedAt).Seconds())
+		r.expectWithin("start of the cluster", time.Since(startedAt), maxFleetStartDuration)
 	}
 	defer func() { err = errors.Join(err, r.stopCluster()) }()
 	unpin, err := r.pinProcesses()
