@@ -24,7 +24,10 @@ const (
 	threadsPerCore = 1.125
 	// manyNodes is the size from which a cluster starts in stages, and its nodes keep Go's default GC
 	// percentage to save memory.
-	manyNodes       = 100
+	manyNodes = 100
+	// leafNiceness is that of the caches and replicas among manyNodes. With equal shares of a busy machine, the few
+	// nodes that feed them lag, and every stream then polls for a better upstream (journal/fleet-on-one-machine.md).
+	leafNiceness    = 8
 	maxLogTailBytes = 2 << 10
 	// logPermissions exclude other users, because a log can quote a row.
 	logPermissions = 0o640
@@ -77,8 +80,8 @@ func (l *launcher) close() {
 // CPU time with one scheduler thread each as with two (journal/scheduler-threads.md).
 func (l *launcher) computeThreadCount(node topology.Node) int {
 	threadCount := int(math.Ceil(threadsPerCore * float64(l.coreCount) / float64(l.nodeCount)))
-	if node.Role == topology.RoleSource || node.IsHead {
-		// A compaction must not delay the stream of every node below.
+	if node.Role == topology.RoleSource || node.IsHead || node.Role == topology.RoleGateway && l.nodeCount >= manyNodes {
+		// A compaction or a catch-up must not delay the stream of every node below.
 		threadCount = max(threadCount, 2)
 	}
 	return min(l.coreCount, threadCount)
@@ -121,6 +124,10 @@ func (l *launcher) startProcess(node topology.Node, arguments []string, logFile 
 	}
 	if err := <-started; err != nil {
 		return nil, err
+	}
+	if l.nodeCount >= manyNodes && (node.Role == topology.RoleCache || node.Role == topology.RoleReplica && !node.IsHead) {
+		// The process group has every thread. A node that has exited is reported below.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, leafNiceness)
 	}
 	p := &process{command: command, logFile: logFile, exited: make(chan struct{})}
 	go func() {

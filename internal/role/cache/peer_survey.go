@@ -131,7 +131,11 @@ func (d *dataset) pollPeers() (result surveyResult) {
 	peers := make([]*routing.Peer, len(nodes))
 	var calls sync.WaitGroup
 	var hasReply atomic.Bool
-	upstreams := d.upstreams.Load().peers
+	var upstreams []*routing.Peer
+	// Only the base dataset's isIsolated is used.
+	if d.view == nil {
+		upstreams = d.upstreams.Load().peers
+	}
 	for _, upstream := range upstreams[:min(len(upstreams), maxMeasuredCount)] {
 		calls.Go(func() {
 			if _, err := upstream.Call(ctx, wire.MethodPing, nil); err == nil {
