@@ -197,7 +197,7 @@ func (a *Authority) readRow() error {
 		a.store.failure.Store(err.Error())
 		return err
 	}
-	if err := a.store.adopt(document, true); err != nil {
+	if err := a.store.adopt(newRevision(document), true); err != nil {
 		// This member cannot parse the row. That refuses no Change, which may even be in the row already.
 		return fmt.Errorf("%w: %w", errRetryable, err)
 	}

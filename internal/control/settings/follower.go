@@ -1,7 +1,6 @@
 package settings
 
 import (
-	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -238,13 +237,13 @@ func sendPings(ctx context.Context, caller *wire.Caller) {
 }
 
 func (s *Store) adoptCompressed(compressed []byte, isAuthoritative bool) error {
-	document, err := decompressDocument(bytes.NewReader(compressed))
+	offered, err := decodeRevision(compressed)
 	if err != nil {
 		s.failure.Store(err.Error())
 		return err
 	}
-	s.recordOmittedNodes(document)
-	return s.adopt(document, isAuthoritative)
+	s.recordOmittedNodes(offered.Document)
+	return s.adopt(offered, isAuthoritative)
 }
 
 func dialNode(ctx context.Context, endpoint *wire.Endpoint, node topology.Node) (*wire.Caller, error) {

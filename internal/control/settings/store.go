@@ -1,13 +1,19 @@
 package settings
 
 import (
+	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
@@ -85,6 +91,24 @@ func newRevision(document *Document) *revision {
 	return &revision{Document: document, getCompressed: sync.OnceValue(document.compress), getDigest: sync.OnceValue(document.computeDigest)}
 }
 
+// decodeRevision keeps the encoding of a peer, so that no node of a large fleet encodes the topology for each change.
+func decodeRevision(compressed []byte) (*revision, error) {
+	document, err := decompressDocument(bytes.NewReader(compressed))
+	if err != nil {
+		return nil, err
+	}
+	compressed = slices.Clone(compressed)
+	return &revision{
+		Document: document, getCompressed: func() []byte { return compressed },
+		getDigest: sync.OnceValue(func() uint64 {
+			// The same bytes have just been decompressed, so neither call can fail.
+			reader, _ := gzip.NewReader(bytes.NewReader(compressed))
+			content, _ := io.ReadAll(io.LimitReader(reader, MaxDocumentBytes))
+			return xxh3.Hash(content)
+		}),
+	}, nil
+}
+
 // NewStore returns a Store whose Document is provisional, with the values of env.
 func NewStore(env *environment.Environment, forcedTopology *topology.Map) *Store {
 	env.AwaitsSettings.Store(true)
@@ -112,16 +136,16 @@ func (s *Store) GetFailure() string { return s.failure.Load() }
 
 // Adopt publishes the parts of offered that are newer than the node's own. It does so even if it cannot save
 // them, because an old budget or credential is worse than a restart that needs the cluster.
-func (s *Store) Adopt(offered *Document) error { return s.adopt(offered, false) }
+func (s *Store) Adopt(offered *Document) error { return s.adopt(newRevision(offered), false) }
 
 // adopt with isAuthoritative also replaces a Document that has the same Versions and another content.
-func (s *Store) adopt(offered *Document, isAuthoritative bool) error {
+func (s *Store) adopt(offered *revision, isAuthoritative bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.current.Load()
-	next := previous.mergeNewer(offered)
-	if isAuthoritative && !offered.IsProvisional() && offered.GetVersions() == previous.GetVersions() && offered.computeDigest() != previous.getDigest() {
-		next = new(*offered)
+	next := previous.mergeNewer(offered.Document)
+	if isAuthoritative && !offered.IsProvisional() && offered.GetVersions() == previous.GetVersions() && offered.getDigest() != previous.getDigest() {
+		next = new(*offered.Document)
 	}
 	if next == previous.Document {
 		return nil
@@ -145,6 +169,9 @@ func (s *Store) adopt(offered *Document, isAuthoritative bool) error {
 		}
 	}
 	adopted := newRevision(next)
+	if reflect.DeepEqual(next, offered.Document) {
+		adopted.getCompressed, adopted.getDigest = offered.getCompressed, offered.getDigest
+	}
 	_ = s.updatePendingRevocationsLocked(nil) // The next comparison repeats a failed save.
 	s.raiseEvidenceLocked(next.GetVersions())
 	// A slow disk must not keep the change from this node and those below it for freshness.SettingsGrace.

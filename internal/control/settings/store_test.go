@@ -63,7 +63,7 @@ func TestRevokedTokenDoesNotReturnWithALaterList(t *testing.T) {
 		store := NewStore(testenv.New(t, simnet.New(), newDocument().Topology, "cache-0", config.Default()), nil)
 		require.NoError(t, store.Adopt(recordRemovals(newList(1, admin, leaked), newList(2, admin), nil)))
 		offered := newList(offeredVersion, admin, leaked, added)
-		require.NoError(t, store.adopt(offered, true))
+		require.NoError(t, store.adopt(newRevision(offered), true))
 		require.Equal(t, []security.Credential{admin, added}, store.GetDocument().Credentials)
 		require.Equal(t, []security.Credential{admin, added}, offered.mergeNewer(store.GetDocument()).Credentials, "the source takes the revocation back")
 	}
@@ -85,4 +85,16 @@ func FuzzReadDocument(f *testing.F) {
 		require.Equal(t, document.GetVersions(), decoded.GetVersions())
 		require.True(t, document.Topology.HasSameNodes(decoded.Topology))
 	})
+}
+
+func TestAdoptedRevisionKeepsOnlyAnEncodingOfItsOwnContent(t *testing.T) {
+	store := NewStore(testenv.New(t, simnet.New(), newDocument().Topology, "cache-0", config.Default()), nil)
+	// The second has an older topology, so its merge differs from it.
+	for _, offered := range []*Document{newVersionedDocument(1, 2, ""), newVersionedDocument(2, 1, "# edited")} {
+		require.NoError(t, store.adoptCompressed(offered.compress(), true))
+		adopted := store.current.Load()
+		require.Equal(t, Versions{Config: offered.ConfigVersion, Topology: 2}, adopted.GetVersions())
+		require.Equal(t, adopted.computeDigest(), adopted.getDigest())
+		require.Equal(t, adopted.compress(), adopted.getCompressed())
+	}
 }
