@@ -19,7 +19,8 @@ One run each, on four cores of a busy machine.
 | change | result |
 | --- | --- |
 | Caches and shard replicas get a niceness of 8 among 100 or more nodes. Gateways get two threads. | The same processes and load, before and after `renice`: 97.4% of the reads fresh with no idle time; refusals in one second of 20 (0.5% of one path), with 0.6 cores idle. |
-| A view's survey starts at half of its budget or for a waiting read, and pings no upstream. | Not measured apart. Surveys and their answers were about a tenth of the saturated profile. |
+| A view's survey pings no upstream. | Not measured apart. Surveys and their answers were about a tenth of the saturated profile. |
+| **Reverted:** a view's survey starts only at half of its budget, or for a read that needs a peer. | The first read with a floor was refused before the survey had a result (`TestLaggingCachePassesReadsToCurrentPeer`). |
 | A node keeps the encoding of the settings that it received. | It had sorted and encoded the whole topology twice for each change: half of 17 ms for each of 134 nodes, and linear in the fleet. The last nodes adopted a change after 2.2 s, past the grace period, and 18 reads were refused. Not measured apart. |
 | `cluster restart` takes one node of every shard. | About 60 batches in place of 841. The rule for a batch already existed, behind `--parallel`. |
 | Builders start after the replicas. | Without heads they would otherwise all take their snapshots from the source. |

@@ -102,6 +102,8 @@ func (c *cluster) start(usesPostgres bool) {
 	}
 	if *isLong {
 		options.Shape.Regions, options.Shape.Views, options.Shape.Gateways = 3, 1, 1
+		// The previous release needs heads.
+		options.Shape.KeepsHeads = true
 		options.RoundTrips = []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, 80 * time.Millisecond}
 	}
 	if usesPostgres {

@@ -23,9 +23,6 @@ func (s *tableState) needsDelegation(observed readConditions, next action) bool 
 		return false
 	}
 	result := d.survey.result.Load()
-	if !result.isConclusive(s.now) {
-		watch.SendSignal(d.survey.requests)
-	}
 	// A stream without an age is about to get one, so its reads do not go to the source meanwhile.
 	mayWait := isTooOld && (next == actionFinish || !s.progress.Newest.Moment.IsVerified())
 	// A cache that resumes from a pause can be within the budget, and yet far below a floor.

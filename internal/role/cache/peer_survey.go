@@ -77,30 +77,20 @@ func (d *dataset) computeLagMargin(now clock.Time) time.Duration {
 	return -1
 }
 
-// computeSurveyDelay is computeLagMargin, but a view's lasts for half of its budget. Until then only a read with a
-// floor needs a peer, and requests the survey, so a short lag of a whole fleet does not multiply its calls.
-func (d *dataset) computeSurveyDelay(now clock.Time) time.Duration {
-	margin := d.computeLagMargin(now)
-	if d.view != nil && d.loadProgress().Newest.Moment.IsVerified() {
-		margin += max(0, d.getBudget()/2-d.cache.layout.Load().currentAge)
-	}
-	return margin
-}
-
 // watchLag surveys the peers whenever the stream lags, until the dataset ends.
 func (d *dataset) watchLag() {
 	for d.ctx.Err() == nil {
-		if delay := d.computeSurveyDelay(d.cache.env.Clock.Now()); delay >= 0 {
-			select {
-			case <-time.After(watch.AlignDelay(d.cache.env.Self.Name, delay+time.Millisecond)):
-				continue
-			case <-d.survey.requests:
-			case <-d.ctx.Done():
-				return
-			}
+		margin := d.computeLagMargin(d.cache.env.Clock.Now())
+		if margin < 0 {
+			d.surveyPeers()
+			d.publishSurvey(surveyResult{})
+			continue
 		}
-		d.surveyPeers()
-		d.publishSurvey(surveyResult{})
+		select {
+		case <-time.After(watch.AlignDelay(d.cache.env.Self.Name, margin+time.Millisecond)):
+		case <-d.survey.requests:
+		case <-d.ctx.Done():
+		}
 	}
 }
 
