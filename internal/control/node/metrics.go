@@ -17,20 +17,66 @@ type counterIndex struct {
 	Registry
 	// handlers maps the description of each counter to its http.Handler.
 	handlers sync.Map
+	// sampled holds only the collectors of rateCounters. Gathering all took a tenth of an idle cache's CPU.
+	sampled *prometheus.Registry
+}
+
+// trafficCollector is a prometheus.Collector that can omit all but its counters of requests.
+type trafficCollector interface {
+	CollectTraffic(output chan<- prometheus.Metric)
+}
+
+// Register implements prometheus.Registerer.
+func (x *counterIndex) Register(collector prometheus.Collector) error {
+	err := x.Registry.Register(collector)
+	if err == nil {
+		x.indexCollector(collector)
+	}
+	return err
+}
+
+func (x *counterIndex) indexCollector(collector prometheus.Collector) {
+	if traffic, hasTraffic := collector.(trafficCollector); hasTraffic {
+		x.sampled.MustRegister(uncheckedCollector(traffic.CollectTraffic))
+		return
+	}
+	var description *prometheus.Desc
+	switch counter := collector.(type) {
+	case *prometheus.CounterVec:
+		alone, descriptions := prometheus.NewRegistry(), make(chan *prometheus.Desc, 1)
+		alone.MustRegister(counter)
+		counter.Describe(descriptions)
+		description = <-descriptions
+		x.handlers.Store(description.String(), promhttp.HandlerFor(alone, promhttp.HandlerOpts{}))
+	case prometheus.Metric:
+		description = counter.Desc()
+	default:
+		return
+	}
+	for name := range rateCounters {
+		if describesName(description.String(), name) {
+			x.sampled.MustRegister(collector)
+		}
+	}
 }
 
 // MustRegister implements prometheus.Registerer.
 func (x *counterIndex) MustRegister(collectors ...prometheus.Collector) {
 	x.Registry.MustRegister(collectors...)
 	for _, collector := range collectors {
-		if vector, isCounter := collector.(*prometheus.CounterVec); isCounter {
-			alone, descriptions := prometheus.NewRegistry(), make(chan *prometheus.Desc, 1)
-			alone.MustRegister(vector)
-			vector.Describe(descriptions)
-			x.handlers.Store((<-descriptions).String(), promhttp.HandlerFor(alone, promhttp.HandlerOpts{}))
-		}
+		x.indexCollector(collector)
 	}
 }
+
+func describesName(description, name string) bool {
+	return strings.Contains(description, "fqName: "+strconv.Quote(name))
+}
+
+// uncheckedCollector is a prometheus.Collector whose series come and go.
+type uncheckedCollector func(output chan<- prometheus.Metric)
+
+func (uncheckedCollector) Describe(chan<- *prometheus.Desc)          {}
+func (c uncheckedCollector) Collect(output chan<- prometheus.Metric) { c(output) }
 
 // serveMetrics serves every metric, or the labeled counter that the parameter "counter" names.
 func (n *node) serveMetrics(response http.ResponseWriter, request *http.Request) {
@@ -39,9 +85,8 @@ func (n *node) serveMetrics(response http.ResponseWriter, request *http.Request)
 		promhttp.HandlerFor(prometheus.Gatherers{n.options.Metrics, n.options.ProcessMetrics}, promhttp.HandlerOpts{}).ServeHTTP(response, request)
 		return
 	}
-	quotedName := "fqName: " + strconv.Quote(name)
 	for description, handler := range n.options.Metrics.(*counterIndex).handlers.Range {
-		if strings.Contains(description.(string), quotedName) {
+		if describesName(description.(string), name) {
 			handler.(http.Handler).ServeHTTP(response, request)
 			return
 		}

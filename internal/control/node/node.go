@@ -114,7 +114,9 @@ func (o *Options) applyDefaults() {
 	o.FileSystem = cmp.Or(o.FileSystem, vfs.Default)
 	o.VolatileFileSystem = cmp.Or(o.VolatileFileSystem, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
-	o.Metrics = &counterIndex{Registry: cmp.Or[Registry](o.Metrics, prometheus.NewRegistry())}
+	o.Metrics = &counterIndex{
+		Registry: cmp.Or[Registry](o.Metrics, prometheus.NewRegistry()), sampled: prometheus.NewRegistry(),
+	}
 }
 
 // node is the state of one Run.

@@ -25,42 +25,54 @@ type counterSample struct {
 	takenAt time.Time
 }
 
+type labelValues = map[string]string
+
+// rateCounters add the value of one series to totals, by the name of its metric.
+var rateCounters = map[string]func(totals *diagnosis.Rates, labels labelValues, value float64){
+	"freshpath_source_escalations_total":   func(r *diagnosis.Rates, _ labelValues, v float64) { r.Escalations += v },
+	"freshpath_source_bypass_bytes_total":  func(r *diagnosis.Rates, _ labelValues, v float64) { r.BypassBytes += v },
+	"freshpath_node_shed_reads_total":      func(r *diagnosis.Rates, _ labelValues, v float64) { r.ShedReads += v },
+	"freshpath_http_expired_replies_total": func(r *diagnosis.Rates, _ labelValues, v float64) { r.ExpiredReplies += v },
+	"freshpath_resp_dropped_connections_total": func(r *diagnosis.Rates, labels labelValues, v float64) {
+		if labels["reason"] == delivery.DropExpiredReply {
+			r.ExpiredReplies += v
+		}
+	},
+	"freshpath_cache_hits_total":   addReads,
+	"freshpath_cache_misses_total": addReads,
+	"freshpath_cache_degraded_total": func(r *diagnosis.Rates, labels labelValues, v float64) {
+		r.AddToPath(labels["path"], diagnosis.Traffic{Degraded: 1}, v)
+	},
+	"freshpath_cache_refusals_total": func(r *diagnosis.Rates, labels labelValues, v float64) {
+		r.AddRefusals(labels["path"], labels["code"], v)
+	},
+	"freshpath_forwarding_transactions_total": func(r *diagnosis.Rates, labels labelValues, v float64) {
+		r.Commits.Total += v
+		if outcome := labels["outcome"]; outcome == "unavailable" || outcome == "unknown" {
+			r.Commits.AddScaled(diagnosis.Traffic{Failures: map[string]float64{outcome: 1}}, v)
+		}
+	},
+}
+
+func addReads(totals *diagnosis.Rates, labels labelValues, value float64) {
+	totals.AddToPath(labels["path"], diagnosis.Traffic{Total: 1}, value)
+}
+
 func takeCounterSample(metrics prometheus.Gatherer) counterSample {
 	var totals diagnosis.Rates
 	// Gather returns the valid families together with any error.
 	families, _ := metrics.Gather()
 	for _, family := range families {
+		add, isSampled := rateCounters[family.GetName()]
+		if !isSampled {
+			continue
+		}
 		for _, metric := range family.GetMetric() {
 			labels := map[string]string{}
 			for _, label := range metric.GetLabel() {
 				labels[label.GetName()] = label.GetValue()
 			}
-			value := metric.GetCounter().GetValue()
-			switch family.GetName() {
-			case "freshpath_source_escalations_total":
-				totals.Escalations += value
-			case "freshpath_source_bypass_bytes_total":
-				totals.BypassBytes += value
-			case "freshpath_node_shed_reads_total":
-				totals.ShedReads += value
-			case "freshpath_http_expired_replies_total":
-				totals.ExpiredReplies += value
-			case "freshpath_resp_dropped_connections_total":
-				if labels["reason"] == delivery.DropExpiredReply {
-					totals.ExpiredReplies += value
-				}
-			case "freshpath_cache_hits_total", "freshpath_cache_misses_total":
-				totals.AddToPath(labels["path"], diagnosis.Traffic{Total: 1}, value)
-			case "freshpath_cache_degraded_total":
-				totals.AddToPath(labels["path"], diagnosis.Traffic{Degraded: 1}, value)
-			case "freshpath_cache_refusals_total":
-				totals.AddRefusals(labels["path"], labels["code"], value)
-			case "freshpath_forwarding_transactions_total":
-				totals.Commits.Total += value
-				if outcome := labels["outcome"]; outcome == "unavailable" || outcome == "unknown" {
-					totals.Commits.AddScaled(diagnosis.Traffic{Failures: map[string]float64{outcome: 1}}, value)
-				}
-			}
+			add(&totals, labels, metric.GetCounter().GetValue())
 		}
 	}
 	return counterSample{totals: totals, takenAt: time.Now()}
@@ -86,7 +98,7 @@ func (n *node) sampleRates(ctx context.Context) {
 		if role := n.env.Self.Role; role != topology.RoleSource && role != topology.RoleCache {
 			continue
 		}
-		oldest, newest := samples[0], takeCounterSample(n.options.Metrics)
+		oldest, newest := samples[0], takeCounterSample(n.options.Metrics.(*counterIndex).sampled)
 		samples = append(samples[max(0, len(samples)+1-rateSampleCount):], newest)
 		var increase, rates diagnosis.Rates
 		increase.AddScaled(newest.totals, 1)

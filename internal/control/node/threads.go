@@ -31,14 +31,14 @@ func TuneScheduler(ctx context.Context, self topology.Node, logger *slog.Logger)
 		maxLoad = maxLightCacheLoad
 	}
 	go func() {
-		for {
-			startedAt, usedTime := time.Now(), readProcessorTime()
-			delay := watch.ComputeTickDelay(self.Name, loadSampleInterval)
+		for usedTime := readProcessorTime(); ; {
+			startedAt, previousTime, delay := time.Now(), usedTime, watch.ComputeTickDelay(self.Name, loadSampleInterval)
 			if !watch.Sleep(ctx, delay) {
 				return
 			}
 			elapsed := time.Since(startedAt)
-			if elapsed > delay+maxSampleLateness || (readProcessorTime()-usedTime).Seconds() > maxLoad*elapsed.Seconds() {
+			usedTime = readProcessorTime()
+			if elapsed > delay+maxSampleLateness || (usedTime-previousTime).Seconds() > maxLoad*elapsed.Seconds() {
 				threads.Expand()
 			} else {
 				threads.Reduce()

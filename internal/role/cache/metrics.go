@@ -153,24 +153,38 @@ var _ lookup.RefusalCounter = (*Cache)(nil)
 // Describe implements prometheus.Collector. The series come and go, so the collector is unchecked.
 func (*metrics) Describe(chan<- *prometheus.Desc) {}
 
-// Collect implements prometheus.Collector.
-func (m *metrics) Collect(output chan<- prometheus.Metric) {
+// CollectTraffic is Collect for only the counters of the paths that are not zero. The node samples those every second.
+func (m *metrics) CollectTraffic(output chan<- prometheus.Metric) { m.collectPaths(output, 1) }
+
+func (m *metrics) collectPaths(output chan<- prometheus.Metric, minTotal uint64) {
 	m.mutex.Lock()
 	paths := maps.Clone(m.paths)
 	m.mutex.Unlock()
-	for path, counters := range paths {
-		for counter, description := range m.pathCounts {
-			output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(counters.computeTotal(counter)), path)
-		}
-		// Several codes can have one name.
-		totals := map[string]float64{}
-		for code := range lookup.CodeCount {
-			totals[code.String()] += float64(counters.computeTotal(counterRefusals + int(code)))
-		}
-		for name, total := range totals {
-			output <- prometheus.MustNewConstMetric(m.refusals, prometheus.CounterValue, total, path, name)
+	sendCounter := func(description *prometheus.Desc, total uint64, labels ...string) {
+		if total >= minTotal {
+			output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(total), labels...)
 		}
 	}
+	for path, counters := range paths {
+		for counter, description := range m.pathCounts {
+			sendCounter(description, counters.computeTotal(counter), path)
+		}
+		// Several codes can have one name.
+		totals := map[string]uint64{}
+		for code := range lookup.CodeCount {
+			if total := counters.computeTotal(counterRefusals + int(code)); total >= minTotal {
+				totals[code.String()] += total
+			}
+		}
+		for name, total := range totals {
+			sendCounter(m.refusals, total, path, name)
+		}
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(output chan<- prometheus.Metric) {
+	m.collectPaths(output, 0)
 	current := m.cache.layout.Load()
 	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)

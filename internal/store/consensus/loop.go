@@ -12,6 +12,7 @@ import (
 // runLoop owns raft. It never waits for the network, an fsync or the state machine.
 func (n *Node) runLoop() {
 	defer close(n.loopEnded)
+	defer n.transport.flushFrames()
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -36,8 +37,8 @@ func (n *Node) runLoop() {
 			}
 		case <-ticks.timer.C:
 			ticks.runDueTicks(n.handleTick)
-		case dueAt := <-n.delaySampler.due:
-			n.takeDelaySample(dueAt)
+		case <-n.delaySampler.getExpiries():
+			n.takeDelaySample()
 		case <-n.lifetime.Done():
 		}
 	}
@@ -53,6 +54,7 @@ func (n *Node) advance() {
 	n.updateJoining()
 	n.publishStatus()
 	n.submitApply()
+	n.transport.flushFrames()
 }
 
 func (n *Node) handleTick() {
@@ -132,6 +134,8 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		n.attachTrust(message)
 		n.attachLoad(message)
+	case raftpb.MsgReadIndex:
+		n.attachReadTerm(message)
 	case raftpb.MsgReadIndexResp:
 		n.leadership.unconfirmedReadCount = 0
 	}
@@ -159,6 +163,10 @@ func (n *Node) receiveMessage(id, incarnation uint64, message *raftpb.Message) {
 		}
 	case raftpb.MsgReadIndex:
 		if n.admitRead() != nil {
+			return
+		}
+		if n.answerConfirmedRead(id, message) {
+			n.leadership.unconfirmedReadCount--
 			return
 		}
 	case raftpb.MsgAppResp:

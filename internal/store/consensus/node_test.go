@@ -222,6 +222,47 @@ func TestCutOffLeaderConfirmsNoRead(t *testing.T) {
 	})
 }
 
+func TestFollowerConfirmsReadInOneRoundTrip(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		const roundTrip = 40 * time.Millisecond
+		c.SetRoundTrips(roundTrip, roundTrip, roundTrip)
+		c.waitForConvergence(c.members...)
+		c.commit("before")
+		startedAt := time.Now()
+		require.NoError(c.T, c.confirmRead(c.listOthers(c.findLeader())[0]))
+		require.Less(c.T, time.Since(startedAt), roundTrip*3/2)
+	})
+}
+
+func TestLeaderAndOneOfFourFollowersConfirmNoRead(t *testing.T) {
+	runCluster(t, 5, 5, func(c *testCluster) {
+		c.waitForConvergence(c.members...)
+		leader := c.findLeader()
+		follower := c.listOthers(leader)[0]
+		c.partition(leader, follower)
+		require.ErrorIs(c.T, c.confirmRead(follower), ErrNoQuorum)
+	})
+}
+
+func TestRequestOfAnotherTermConfirmsNoLeader(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitForConvergence(c.members...)
+		leader := c.findLeader()
+		process, id := leader.process.Load(), computeMemberID(c.listOthers(leader)[0].name)
+		var results []bool
+		require.NoError(c.T, process.callLoop(func() error {
+			term := process.raft.BasicStatus().GetTerm()
+			// An earlier release sends no term.
+			for _, requestTerm := range []uint64{0, term - 1, term, term + 1} {
+				request := &raftpb.Message{From: &id, LogTerm: &requestTerm, Entries: []*raftpb.Entry{{}}}
+				results = append(results, process.answerConfirmedRead(id, request))
+			}
+			return nil
+		}))
+		require.Equal(c.T, []bool{false, false, true, false}, results)
+	})
+}
+
 func TestRejoiningMemberDoesNotDisturbLeader(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		c.waitForConvergence(c.members...)

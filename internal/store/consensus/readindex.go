@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 const (
@@ -79,6 +82,31 @@ func (n *Node) admitRead() error {
 	}
 	leadership.unconfirmedReadCount++
 	return nil
+}
+
+// attachReadTerm tells the leader this member's term after the start of its read, in a field that raft leaves empty.
+// That confirms the leader as a response to a heartbeat does.
+func (n *Node) attachReadTerm(request *raftpb.Message) {
+	if request.GetFrom() == n.id && n.recovery.GetPhase() == recovery.PhaseTrusted {
+		request.LogTerm = new(n.raft.BasicStatus().GetTerm())
+	}
+}
+
+// answerConfirmedRead answers the request of the member id at once if the two are a quorum. Both were in this term after
+// the read had started, so no later leader had committed anything by then. It reports whether it has answered.
+func (n *Node) answerConfirmedRead(id uint64, request *raftpb.Message) bool {
+	const maxVoterCount = 3
+	state := n.raft.BasicStatus()
+	if state.RaftState != raft.StateLeader || request.GetFrom() != id || request.GetLogTerm() != state.GetTerm() ||
+		n.applied.Term != state.GetTerm() || n.membership.countVoters() > maxVoterCount ||
+		!n.membership.hasVoter(n.env.Self.Name) || !n.membership.hasVoter(n.findMemberName(id)) {
+		return false
+	}
+	n.transport.sendRaftMessage(&raftpb.Message{
+		Type: raftpb.MsgReadIndexResp.Enum(), From: new(n.id), To: new(id), Term: new(state.GetTerm()),
+		Index: new(state.GetCommit()), Entries: request.GetEntries(),
+	})
+	return true
 }
 
 func (n *Node) completeRead(state raft.ReadState) {

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
 // A member's scheduling delay is the mean lateness of a timer: how long an event waits for its processor. A leader
@@ -81,28 +83,39 @@ func (m *delayMeter) computeReport() time.Duration {
 
 // delaySampler is the timer of a delayMeter.
 type delaySampler struct {
-	// due is nil while it is stopped.
-	due       <-chan time.Time
+	// timer is nil while it is stopped.
+	timer     *watch.Timer
+	dueAt     time.Time
 	lastIndex uint64
 	endTick   int
 }
 
-func (s *delaySampler) scheduleSample() { s.due = time.After(rand.N(2 * meanSampleInterval)) }
+func (s *delaySampler) scheduleSample() {
+	delay := rand.N(2 * meanSampleInterval)
+	s.dueAt, s.timer = time.Now().Add(delay), watch.NewTimer(delay)
+}
+
+func (s *delaySampler) getExpiries() <-chan time.Time {
+	if s.timer == nil {
+		return nil
+	}
+	return s.timer.C
+}
 
 func (n *Node) tickDelaySampler() {
 	if s := &n.delaySampler; s.lastIndex != n.writes.last.Index && n.membership.countVoters() > 1 {
-		if s.lastIndex, s.endTick = n.writes.last.Index, n.tickCount+samplingTicks; s.due == nil {
+		if s.lastIndex, s.endTick = n.writes.last.Index, n.tickCount+samplingTicks; s.timer == nil {
 			n.delayMeter.windowStartedAt, n.delayMeter.latenessSum = time.Time{}, 0
 			s.scheduleSample()
 		}
 	}
 }
 
-func (n *Node) takeDelaySample(dueAt time.Time) {
-	if n.delayMeter.recordSample(dueAt, time.Now()) {
+func (n *Node) takeDelaySample() {
+	if n.delayMeter.recordSample(n.delaySampler.dueAt, time.Now()) {
 		n.checkSlowness()
 	}
-	if n.delaySampler.due = nil; n.tickCount < n.delaySampler.endTick {
+	if n.delaySampler.timer = nil; n.tickCount < n.delaySampler.endTick {
 		n.delaySampler.scheduleSample()
 	}
 }

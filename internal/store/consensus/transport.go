@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -85,6 +86,8 @@ type transport struct {
 	// peers was built from these. members is nil after a change of dialers.
 	placement *topology.Map
 	members   *membership
+	// corked holds the lanes with frames for flushFrames.
+	corked []*wire.Conn
 }
 
 type peer struct {
@@ -208,8 +211,23 @@ func (t *transport) sendFrame(id uint64, lane int, kind wire.Kind, encode wire.E
 		return false
 	}
 	conn := p.lanes[lane].Load()
-	return conn != nil && t.admitCluster(conn, conn.Peer.ClusterID) && conn.GetBacklogBytes() < maxLaneBacklogBytes &&
-		conn.SendInline(kind, encode) == nil
+	if conn == nil || !t.admitCluster(conn, conn.Peer.ClusterID) || conn.GetBacklogBytes() >= maxLaneBacklogBytes {
+		return false
+	}
+	if !slices.Contains(t.corked, conn) {
+		conn.Cork()
+		t.corked = append(t.corked, conn)
+	}
+	return conn.SendInline(kind, encode) == nil
+}
+
+// flushFrames writes the frames of one turn of the loop, with one call for each lane.
+func (t *transport) flushFrames() {
+	for _, conn := range t.corked {
+		conn.Uncork()
+	}
+	clear(t.corked)
+	t.corked = t.corked[:0]
 }
 
 // admitCluster returns false if peerClusterID is that of another cluster, and then closes each lane to and from the peer

@@ -25,11 +25,15 @@ func TryWrite(socket io.Writer, data []byte) (int, error) {
 func (c *Conn) SendInline(kind Kind, encode Encoder) error {
 	c.mutex.Lock()
 	err := c.appendFrameLocked(kind, noCallID, encode)
-	c.unlockAndTryFlush()
+	if c.corkCount > 0 {
+		c.mutex.Unlock()
+	} else {
+		c.unlockAndTryFlush()
+	}
 	return err
 }
 
-// Cork makes the replies that are queued until Uncork share one write call. The caller must not block meanwhile.
+// Cork makes the replies and SendInline frames until Uncork share one write call. The caller must not block meanwhile.
 func (c *Conn) Cork() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
