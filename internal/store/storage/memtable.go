@@ -12,6 +12,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
 const (
@@ -40,7 +41,7 @@ type memtable struct {
 	// Keys that share a tag share a slot, so an insertion compares no key.
 	slots         []uint64
 	usedSlotCount int
-	// slotChains holds, for each class of key slots, the number of its newest entry.
+	// slotChains holds, for each result of computeChainIndex, the number of its newest entry.
 	slotChains [slotChainCount]uint32
 	// chainOrders maps an index of slotChains to its *chainOrder, once a range of it has been read.
 	chainOrders sync.Map
@@ -82,6 +83,12 @@ func (m *memtable) newSuccessor() *memtable {
 
 func (m *memtable) getPosition() freshness.CommitIndex {
 	return freshness.CommitIndex(m.position.Load())
+}
+
+// computeChainIndex is equal for the keys of a partition. The first byte separates most tables that share a hash tag.
+func computeChainIndex(slot keyspace.Slot, key []byte) int {
+	const tableStride = 157
+	return (int(slot) + tableStride*int(key[0])) % slotChainCount
 }
 
 func (m *memtable) computeTag(key []byte) uint64 { return xxh3.HashSeed(key, m.seed) >> tagShift }
@@ -132,7 +139,7 @@ func (m *memtable) insertGroup(batch, remaining change.Batch) change.Batch {
 		entry := memtableEntry{batchIndex: uint32(len(m.batches) - 1), offset: uint32(len(batch) - len(remaining))}
 		var next change.Change
 		next, remaining = remaining.CutFirst()
-		chain := &m.slotChains[next.Slot%slotChainCount]
+		chain := &m.slotChains[computeChainIndex(next.Slot, next.Key)]
 		entry.previousInChain, *chain = *chain, uint32(len(m.entries)+1)
 		m.entries = append(m.entries, entry)
 		tags = append(tags, m.computeTag(next.Key))

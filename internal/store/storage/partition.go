@@ -43,7 +43,7 @@ func (s *readState) visitRecentRows(
 	recentKeys = map[string]bool{}
 	for _, m := range s.memtables {
 		m.mutex.RLock()
-		number, list := m.slotChains[keyspace.ComputeSlot(prefix)%slotChainCount], m.changeList
+		number, list := m.slotChains[computeChainIndex(keyspace.ComputeSlot(prefix), prefix)], m.changeList
 		m.mutex.RUnlock()
 		for ; number != 0; number = list.entries[number-1].previousInChain {
 			next := list.getChange(number)

@@ -24,9 +24,10 @@ type chainOrder struct {
 
 func isKeyLess(a, b []byte) bool { return bytes.Compare(a, b) < 0 }
 
-// listChangedKeys returns at least the keys of slot that m has now, or nil if there is none. The result is immutable.
-func (m *memtable) listChangedKeys(slot keyspace.Slot) *btree.BTreeG[[]byte] {
-	chainIndex := slot % slotChainCount
+// listChangedKeys returns at least the keys that m has now in the partition of key, or nil if there is none. The result
+// is immutable.
+func (m *memtable) listChangedKeys(key []byte) *btree.BTreeG[[]byte] {
+	chainIndex := computeChainIndex(keyspace.ComputeSlot(key), key)
 	m.mutex.RLock()
 	newestNumber, list := m.slotChains[chainIndex], m.changeList
 	m.mutex.RUnlock()
@@ -145,7 +146,7 @@ func (o *orderedScan) takeChangedKey() (first []byte) {
 
 func (o *orderedScan) visitRows(visit func(key, value []byte, version freshness.CommitIndex) bool) error {
 	for _, m := range o.state.memtables {
-		if keys := m.listChangedKeys(keyspace.ComputeSlot(o.bounds.Lower)); keys != nil {
+		if keys := m.listChangedKeys(o.bounds.Lower); keys != nil {
 			o.changed = append(o.changed, seekChangedKeys(keys, &o.bounds))
 		}
 	}
