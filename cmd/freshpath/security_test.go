@@ -63,7 +63,7 @@ func checkRedisAccess(t *testing.T, c *securedCluster, shopToken string) {
 		})
 		for _, command := range []string{
 			"GET stock:a", "MGET price:a stock:a", "EXISTS stock:a", "TTL stock:a", "FGET card:a", "FMGET 2 price:a rec:a",
-			"SET price:a 1", "DEL price:a", "MSET order:2 x price:a 1", "FCOMMIT IFVERSION stock:a 1 SET order:2 x",
+			"FRANGE stock:{a}", "SET price:a 1", "DEL price:a", "MSET order:2 x price:a 1", "FCOMMIT IFVERSION stock:a 1 SET order:2 x",
 		} {
 			var arguments []any
 			for word := range strings.FieldsSeq(command) {
@@ -129,6 +129,8 @@ func checkGoClientAccess(t *testing.T, c *securedCluster, shopToken string) {
 		}
 		return err
 	})
+	_, rangeErr := shop.GetRange(ctx, "stock:{a}")
+	require.ErrorIs(t, rangeErr, freshpath.ErrUnauthorized)
 	for _, keys := range [][]string{{"stock:a"}, {"card:a"}, {"price:never-read", "stock:never-read"}} {
 		results, err := shop.GetMany(ctx, keys)
 		require.ErrorIs(t, err, freshpath.ErrUnauthorized)
@@ -160,6 +162,7 @@ func checkHTTPAccess(t *testing.T, c *securedCluster, shopToken, monitorToken st
 		{monitorToken, source.HTTPAddress, "GET /v1/status", "", 200},
 		{monitorToken, c.cache.HTTPAddress, "GET /v1/keys/price:a", "", 403},
 		{shopToken, c.cache.HTTPAddress, "GET /v1/keys/card:a", "", 403},
+		{shopToken, c.cache.HTTPAddress, "GET /v1/ranges/stock:{a}", "", 403},
 		{shopToken, c.cache.HTTPAddress, "PUT /v1/keys/price:a", "1", 403},
 		{shopToken, c.cache.HTTPAddress, "DELETE /v1/keys/price:a", "", 403},
 		{shopToken, c.cache.HTTPAddress, "POST /v1/read", `{"keys": ["price:a", "stock:a"]}`, 403},

@@ -13,16 +13,20 @@ import (
 // that stamps, decides, forwards and refuses treats it as it does a key (journal/range-reads.md).
 
 // readResidentPages is readItems for a range read.
-func (c *Cache) readResidentPages(r *readState) (isComplete bool) {
-	isComplete = true
+func (c *Cache) readResidentPages(r *readState) bool {
+	isComplete, isOversize := true, false
 	for items := range r.batch.IterateRequests() {
 		for i := range items {
 			if item := &items[i]; item.State != lookup.StatePending {
 				continue
 			} else if err := c.checkRangeRead(r.batch, len(items)); err != nil {
 				item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
+			} else if isOversize {
+				// A page is copied before its size is known. The front end reads such requests again, one at a time.
+				item.RefuseWithCode(lookup.CodeTooLarge, lookup.TooLargeReason)
 			} else {
 				isComplete = r.readPage(item) && isComplete
+				isOversize = item.Code == lookup.CodeTooLarge
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/store/sorter"
 )
 
 // chainOrder holds the keys of one element of memtable.slotChains in order. Its readers build it, so writes pay nothing
@@ -42,8 +43,16 @@ func (m *memtable) listChangedKeys(key []byte) *btree.BTreeG[[]byte] {
 	order := stored.(*chainOrder)
 	order.mutex.Lock()
 	defer order.mutex.Unlock()
+	// In their order, the keys of a bulk load are added in half of the time.
+	var buffer []byte
+	var added []sorter.KeyRange
 	for number := newestNumber; number > order.lastNumber; number = list.entries[number-1].previousInChain {
-		order.keys.Set(list.getChange(number).Key)
+		start := uint32(len(buffer))
+		buffer = append(buffer, list.getChange(number).Key...)
+		added = append(added, sorter.KeyRange{Start: start, End: uint32(len(buffer)), Number: number})
+	}
+	for _, key := range sorter.SortKeys(buffer, added) {
+		order.keys.Load(list.getChange(key.Number).Key)
 	}
 	order.lastNumber = max(order.lastNumber, newestNumber)
 	return order.keys.Copy()
