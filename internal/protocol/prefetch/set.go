@@ -13,16 +13,29 @@ type Set struct {
 	addresses  [maxSetCount]unsafe.Pointer
 }
 
-const maxSetCount = 12
+const maxSetCount = 20
 
-// Add includes the target of each of objects that is a pointer, as far as s has space.
+// closureBytes covers the code pointer and a few captured variables.
+const closureBytes = 32
+
+// Add includes the target of each of objects that is a pointer or a function, as far as s has space.
 func (s *Set) Add(objects ...any) {
 	for _, object := range objects {
-		if value := reflect.ValueOf(object); value.Kind() == reflect.Pointer && !value.IsNil() && s.count < maxSetCount {
-			s.addresses[s.count] = value.UnsafePointer()
-			s.byteCounts[s.count] = uint16(min(value.Type().Elem().Size(), maxBytes))
-			s.count++
+		switch value := reflect.ValueOf(object); value.Kind() {
+		case reflect.Pointer:
+			s.addRange(value.UnsafePointer(), value.Type().Elem().Size())
+		case reflect.Func:
+			// The second word of the interface points to the closure. reflect offers only its code.
+			s.addRange((*[2]unsafe.Pointer)(unsafe.Pointer(&object))[1], closureBytes)
+		default:
 		}
+	}
+}
+
+func (s *Set) addRange(address unsafe.Pointer, byteCount uintptr) {
+	if address != nil && s.count < maxSetCount {
+		s.addresses[s.count], s.byteCounts[s.count] = address, uint16(min(byteCount, maxBytes))
+		s.count++
 	}
 }
 

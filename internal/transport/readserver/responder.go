@@ -46,7 +46,7 @@ type Server struct {
 func (s Server) ServeReads(ctx context.Context, conn *wire.Conn, reader lookup.Reader, handleOther func(wire.Call)) {
 	r := &responder{groupKeyLimit: minGroupKeys, connection: &connection{Server: s, conn: conn, reader: reader, replyMemory: conn.GetReplyMemory(), pendingCalls: make(chan *pendingCall)}}
 	r.asyncReader, _ = reader.(lookup.AsyncReader)
-	conn.AddWorkingSet(r, r.connection)
+	conn.AddWorkingSet(r, r.connection, s.BindItems)
 	defer r.workers.Wait()
 	var cancel context.CancelFunc
 	r.ctx, cancel = context.WithCancel(ctx)

@@ -101,7 +101,7 @@ func ServeCalls(conn *Conn, handle func(Call)) { ServeCallGroups(conn, handle, f
 func ServeCallGroups(conn *Conn, handle func(Call), endGroup func()) {
 	defer conn.inputMemory.Resize(0)
 	server := &callServer{conn: conn, handle: handle, endGroup: endGroup, arrivedAt: time.Now()}
-	conn.AddWorkingSet(server)
+	conn.AddWorkingSet(server, handle, endGroup)
 	_ = conn.receiveGroups(server.serveGroup, func() error {
 		err := conn.finishInlineWrites()
 		if conn.arrivals.hasBacklog {

@@ -43,7 +43,11 @@ func (c *Conn) AddWorkingSet(objects ...any) { c.workingSet.Add(objects...) }
 type connReceiver Conn
 
 func (r *connReceiver) AcquireBuffer() (space []byte) {
-	if r.workingSet.Load(); r.encrypted != nil {
+	if r.rounds == nil {
+		// An event loop loads it earlier.
+		r.workingSet.Load()
+	}
+	if r.encrypted != nil {
 		space = r.encrypted.AcquireSpace()
 	} else {
 		space = r.input.AcquireSpace(inputPool)
@@ -259,6 +263,7 @@ func (c *Conn) receiveGroups(handleGroup func() ReceiveStep, resume func() error
 		}
 		return step
 	}
+	c.workingSet.Add(handleInput, handleGroup)
 	// In this order, CloseWithCause either finds hasHandlers, or no handler runs after it.
 	c.hasHandlers.Store(true)
 	err := c.GetCloseCause()

@@ -169,7 +169,7 @@ func (s *rawSocket) ReceiveInput(receiver Receiver, turns *memory.Turns) error {
 	polled, isPolled := s.TCPSocket.(*eventloop.Socket)
 	if conn, isConn := receiver.(*connReceiver); isConn && isPolled {
 		set := conn.workingSet
-		set.Add(s)
+		set.Add(s, s.serveEvents, s.output.attempt)
 		polled.SetWorkingSet(&set)
 		conn.rounds = polled
 	}
