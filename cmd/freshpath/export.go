@@ -40,13 +40,14 @@ type snapshotFlags struct {
 	Timeout    time.Duration `default:"10s" help:"How long to look for a node that is current."`
 }
 
-// listSnapshotNodes puts replicas first, to spare the source. For AllowStale, it returns only those with the highest index,
-// and a warning for each node that has not told its index.
+// listSnapshotNodes puts replicas first, to spare the source. For AllowStale, it returns only those with the highest
+// index, and a warning for each node that has not told its index.
 func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topology.Map) (nodes []topology.Node, warnings []string, _ error) {
 	// Without a head, a replica with the settings row merges the shards.
 	hasHead := placement.HasHead()
 	nodes = append(placement.SelectNodes(func(member *topology.Node) bool {
-		return member.IsHead || !hasHead && member.Role == topology.RoleReplica && member.Slots.Covers(backup.GetSettingsSlots())
+		return member.IsHead ||
+			!hasHead && member.Role == topology.RoleReplica && member.Slots.Covers(backup.GetSettingsSlots())
 	}), listSourceMembers(placement)...)
 	for _, member := range placement.Standby {
 		// A drained or joining head follows the source too.

@@ -21,7 +21,8 @@ func isNetworkTimeout(err error) bool {
 }
 
 // findOmittedNodes returns the Status.OmittedNodes that may be running. It asks the node at --address, and the
-// source members and replicas of listedNodes. It returns none if one of those is current, because the source then works.
+// source members and replicas of listedNodes. It returns none if one of those is current, because the source then
+// works.
 func (f fleetFlags) findOmittedNodes(ctx context.Context, listedNodes []topology.Node) (omittedNodes []topology.Node) {
 	var addresses []string
 	for _, member := range listedNodes {

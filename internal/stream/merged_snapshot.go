@@ -44,7 +44,9 @@ type SnapshotMerge struct {
 
 // NewSnapshotMerge selects the holders of filter.Slots. With allowsStale, it takes those with the highest positions,
 // and a snapshot waits for no change, because a lost source can leave the shards at different indexes for good.
-func (f PartialFeed) NewSnapshotMerge(ctx context.Context, filter change.Filter, allowsStale bool) (*SnapshotMerge, error) {
+func (f PartialFeed) NewSnapshotMerge(
+	ctx context.Context, filter change.Filter, allowsStale bool,
+) (*SnapshotMerge, error) {
 	merge := &SnapshotMerge{mergedFeed: mergedFeed{PartialFeed: f, ctx: ctx}, allowsStale: allowsStale}
 	var err error
 	merge.parts, err = f.Merger.selectParts(ctx, Request{Filter: filter}, func(status Status) bool {

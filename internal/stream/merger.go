@@ -63,7 +63,9 @@ type selectedPart struct {
 
 // selectParts accepts the first holder that can continue from request.From and passes isCurrent, and otherwise takes
 // the best one.
-func (m *Merger) selectParts(ctx context.Context, request Request, isCurrent func(Status) bool) ([]selectedPart, error) {
+func (m *Merger) selectParts(
+	ctx context.Context, request Request, isCurrent func(Status) bool,
+) ([]selectedPart, error) {
 	parts := m.ListParts(request.Filter.Slots)
 	selected := make([]selectedPart, len(parts))
 	group, ctx := errgroup.WithContext(ctx)

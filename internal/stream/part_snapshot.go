@@ -54,7 +54,9 @@ func (s *publication) sendPartSnapshot(ctx context.Context, feed Feed) error {
 
 // readChangedRows returns the last change of each key after position and through target. Until the feed has reached
 // target, it sends frames without rows.
-func (s *publication) readChangedRows(ctx context.Context, position, target freshness.CommitIndex) (change.RowReader, error) {
+func (s *publication) readChangedRows(
+	ctx context.Context, position, target freshness.CommitIndex,
+) (change.RowReader, error) {
 	lastChanges, byteCount := map[string]change.Change{}, 0
 	for position < target && ctx.Err() == nil {
 		waitCtx, cancel := context.WithTimeout(ctx, keepAliveInterval)

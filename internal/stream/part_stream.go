@@ -58,7 +58,7 @@ func (p *partStream) sendProbe(demandedIndex freshness.CommitIndex) error {
 	return p.describeFailure(p.conn.Write(kindProbe, sent.appendTo))
 }
 
-// readUpdate returns the next frame that holds an update, which must have one of kinds. The caller may keep its changes.
+// readUpdate returns the next frame that holds an update, which must have one of kinds. Its changes are a copy.
 func (p *partStream) readUpdate(kinds ...wire.Kind) (kind wire.Kind, frame update, err error) {
 	timeout := time.AfterFunc(idleTimeout, func() { p.conn.CloseWithCause(fmt.Errorf("no frame for %v", idleTimeout)) })
 	defer timeout.Stop()

@@ -183,7 +183,8 @@ func (o *Options) planTopology() (placement *topology.Map, err error) {
 		return nil, err
 	}
 	// The same flags must give a stored cluster the same nodes.
-	if stored, err := config.LoadTopology((&clusterDirectory{path: o.Directory}).getPrivatePath(planFileName)); err == nil {
+	directory := &clusterDirectory{path: o.Directory}
+	if stored, err := config.LoadTopology(directory.getPrivatePath(planFileName)); err == nil {
 		o.Shape.KeepsHeads = stored.HasHead()
 	}
 	return PlanTopology(o.Shape, o.BasePort)

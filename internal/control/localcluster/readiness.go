@@ -46,7 +46,9 @@ func listStages(placement *topology.Map) (stages [][]topology.Node) {
 	}
 	return [][]topology.Node{
 		placement.SelectNodes(isUpstream),
-		placement.SelectNodes(func(member *topology.Node) bool { return !member.IsHead && member.Role == topology.RoleReplica }),
+		placement.SelectNodes(func(member *topology.Node) bool {
+			return !member.IsHead && member.Role == topology.RoleReplica
+		}),
 		placement.SelectNodes(func(member *topology.Node) bool { return member.Role == topology.RoleView }),
 		placement.SelectNodes(func(member *topology.Node) bool { return member.Role == topology.RoleCache }),
 	}

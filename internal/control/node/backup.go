@@ -27,7 +27,9 @@ func (n *node) registerBackupRoutes(started *startedRole) {
 	default:
 		return
 	}
-	backup.RegisterSnapshotRoute(started.routes, n.env, func(ctx context.Context, allowsStale bool) (serving.Dataset, error) {
+	backup.RegisterSnapshotRoute(started.routes, n.env, func(
+		ctx context.Context, allowsStale bool,
+	) (serving.Dataset, error) {
 		// A store that the embedded source's nodes do not serve can have its only copy of a write. PostgreSQL has its own.
 		if allowsStale && n.env.Config.Load().Postgres == nil {
 			switch role := started.role.(type) {

@@ -1,8 +1,8 @@
 // Package settings is the control plane: one Document with the configuration, the topology, the credentials
 // and the cluster version, which the source stores as a row, and which every node keeps on its disk.
 //
-// The leader applies each Change with a version condition. Source members read the row, head replicas
-// watch a source member, and all other nodes watch a head, so the source's load does not grow with
+// The leader applies each Change with a version condition. Source members read the row, gateways or
+// heads watch a source member, and all other nodes watch those, so the source's load does not grow with
 // the fleet. A node whose upstreams are stale or unreachable also asks nodes at random.
 //
 // Invariants:

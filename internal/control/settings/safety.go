@@ -117,7 +117,8 @@ func listTopologyRisks(previous, next *topology.Map) (risks []string) {
 		before, isFound := previous.FindNode(after.Name)
 		return isFound && before.Slots == after.Slots
 	}
-	if next.HasHead() && !slices.ContainsFunc(next.Nodes, func(node topology.Node) bool { return node.IsHead && hasData(node) }) {
+	isHeadWithData := func(node topology.Node) bool { return node.IsHead && hasData(node) }
+	if next.HasHead() && !slices.ContainsFunc(next.Nodes, isHeadWithData) {
 		risks = append(risks, "every head replica is new, so none has the data yet")
 	}
 	for _, part := range previous.DivideByReplicas(keyspace.AllSlots) {
