@@ -30,6 +30,7 @@ Restarting by machine was not built. A machine holds several roles of several sh
 ## Result
 
 `--scale 0.02 --write-rate 300`, on 32 otherwise idle cores, one run of each scenario. No run had a violation.
+Both had the survey on demand that was reverted afterwards, and were not repeated without it. The earlier release was not run at this load.
 
 | | |
 | --- | --- |
