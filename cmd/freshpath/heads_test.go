@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"testing"
@@ -62,9 +63,11 @@ func TestClusterDropsItsHeadsAndExportsFromShards(t *testing.T) {
 		}
 	}
 	c.requireSuccess("topology apply " + writeFile(t, string(config.FormatTopology(placement))))
-	poller.WaitUntil(t, "both replicas held their shard", func() bool {
-		first, second := c.fetchStatus("replica-r1-0"), c.fetchStatus("replica-r1-1")
-		return first.IsReady && second.IsReady && first.Details["slots"] != second.Details["slots"]
+	// Until then an export would come from such a store, and fail at its removal.
+	poller.WaitUntil(t, "both replicas removed their store of all slots", func() bool {
+		stores, err := filepath.Glob(filepath.Join(c.directory, "replica-r1-*", "slots-*"))
+		isFullStore := func(path string) bool { return filepath.Base(path) == "slots-0-16383" }
+		return err == nil && len(stores) == 2 && !slices.ContainsFunc(stores, isFullStore)
 	})
 	for range 3 {
 		require.Len(t, exportValues(""), 1)
