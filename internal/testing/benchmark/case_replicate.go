@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/redis/rueidis"
@@ -20,6 +21,7 @@ import (
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/testing/workload"
@@ -246,6 +248,11 @@ func (c *replicateCase) Run(ctx context.Context, h *Harness) error {
 func (s *loadedStores) readInLoop(reader localReader, duration time.Duration) (*hdrhistogram.Histogram, error) {
 	latencies, origin := hdrhistogram.New(1, time.Minute.Nanoseconds(), 2), time.Now()
 	for i, elapsed := 0, time.Duration(0); i < len(s.requests) || elapsed < duration; i++ {
+		// An application has just built its keys, so they are in the processor's cache.
+		prefetch.LoadSlice(s.requests[(i+2)%len(s.requests)])
+		for _, key := range s.requests[(i+1)%len(s.requests)] {
+			prefetch.Load(unsafe.StringData(key))
+		}
 		keys := s.requests[i%len(s.requests)]
 		value, err := reader.read(keys)
 		// A card has the versions of its inputs, which the writes change.

@@ -70,6 +70,8 @@ func List() []Scenario {
 			setup{shape: localcluster.Shape{Shards: 2, Replicas: 1}, hasOneClientRegion: true, clientCount: 1000}, runClientStorm},
 		{"many-clients", "3,000 clients in one region, idle and then at twice the capacity of pinned nodes",
 			setup{shape: localcluster.Shape{Regions: 1, Sources: 1}, coreCount: 1, clientCount: 3000}, runManyClients},
+		{"watches", "watches and replicating clients through kills, pauses, partitions, a split and an outage",
+			setup{shape: localcluster.Shape{Shards: 2, Gateways: 2}, pageShare: 0.1}, runWatches},
 		{"hot-batch", "a batch of 100 keys on 20 shards, each written 1,000 times a second",
 			setup{shape: localcluster.Shape{Regions: 1, Shards: 20, Replicas: 1, Caches: 1, Gateways: 2}}, runHotBatch},
 		{"shard-loss", "replicas, builders and whole shards wiped, gateways restarted and a split, without heads",

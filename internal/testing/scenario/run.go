@@ -40,9 +40,10 @@ type run struct {
 	cluster   *localcluster.Cluster
 	clients   *workload.ClientNetwork
 	// nodeCPUs is empty unless the nodes are pinned.
-	nodeCPUs []int
-	monitor  *monitor
-	driver   *workload.Driver
+	nodeCPUs    []int
+	monitor     *monitor
+	driver      *workload.Driver
+	clientStore *workload.ClientStore
 	// startedAt is when the load started. It is nil before.
 	startedAt atomic.Pointer[time.Time]
 	figures   []figure

@@ -63,6 +63,7 @@ func (r *run) runTraffic() (err error) {
 		return err
 	}
 	defer disconnect()
+	r.clientStore = options.Store.(*workload.ClientStore)
 	if r.options.ValkeyExecutable != "" {
 		r.cacheAside, err = cacheaside.Start(r.ctx, cacheaside.Options{
 			Executable: r.options.ValkeyExecutable, Manifest: r.cluster.GetManifest(), Config: r.config, Database: options.Store,

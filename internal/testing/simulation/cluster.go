@@ -50,6 +50,8 @@ type cluster struct {
 	maxStall           *watch.Value[time.Duration]
 	// driver is set before the first fault.
 	driver *workload.Driver
+	// watchers is nil unless the plan has watches.
+	watchers *workload.Watchers
 
 	supervisors                    sync.WaitGroup
 	processCount, lossCount        atomic.Int64

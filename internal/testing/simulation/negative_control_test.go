@@ -33,6 +33,7 @@ func TestNegativeControls(t *testing.T) {
 		negativecontrol.FalseAbsences:      "true as-of",
 		negativecontrol.UnjoinedPartitions: "true as-of",
 		negativecontrol.OmittedPageRows:    "true as-of",
+		negativecontrol.DroppedWatchEvents: "true as-of",
 	} {
 		t.Run(string(control), func(t *testing.T) {
 			t.Parallel()

@@ -33,6 +33,7 @@ type plan struct {
 	wideReadShare    float64
 	pageShare        float64
 	usesRedisClients bool
+	hasWatches       bool
 	commitTimeout    time.Duration
 	// faultDuration is the length of the phase with faults, and meanFaultGap the time between two.
 	faultDuration, meanFaultGap time.Duration

@@ -30,6 +30,7 @@ func Run(ctx context.Context, seed uint64, output io.Writer) error {
 	p := drawPlan(random)
 	p.maxStall = time.Duration(pickOne(rand.New(rand.NewPCG(seed, 1)), 0, 3, 10, 30)) * time.Millisecond
 	p.drawPages(rand.New(rand.NewPCG(seed, 2)))
+	p.hasWatches = seed%3 == 0
 	return runPlan(ctx, p, seed, output, func(c *cluster) error { return c.runRandomFaults(ctx, random) })
 }
 
@@ -85,6 +86,10 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64, recorded io.Writ
 	if err := driver.LoadCatalog(ctx); err != nil {
 		return err
 	}
+	if c.plan.hasWatches {
+		stopWatches := c.startWatches(ctx, clients)
+		defer func() { err = errors.Join(err, stopWatches()) }()
+	}
 	if err := script(c); err != nil {
 		return err
 	}
@@ -124,6 +129,9 @@ func (c *cluster) checkAvailability(ctx context.Context) {
 			failures = append(failures, fmt.Errorf("not available after the faults: series=%s fresh=%d degraded=%d refused=%d: %s",
 				series.Name, series.FreshCount, series.DegradedCount, series.RefusedCount, series.Refusal))
 		}
+	}
+	if c.watchers != nil && c.watchers.StaleCount.Load() > 0 {
+		failures = append(failures, fmt.Errorf("not available after the faults: stale_watch_count=%d", c.watchers.StaleCount.Load()))
 	}
 	if len(failures) == 0 {
 		return
