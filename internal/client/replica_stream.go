@@ -15,11 +15,23 @@ import (
 	"github.com/betterfield/freshpath/internal/rowcache/partition"
 )
 
-// The updates of a stream are its budget over intervalDivisor apart, within these limits. Each costs a round trip.
+// The updates of a stream are up to its budget over intervalDivisor apart, within these limits.
 const (
-	intervalDivisor                        = 20
-	minReplicaInterval, maxReplicaInterval = 100 * time.Millisecond, 500 * time.Millisecond
+	intervalDivisor                        = 10
+	minReplicaInterval, maxReplicaInterval = 200 * time.Millisecond, 800 * time.Millisecond
 )
+
+// computeInterval returns the time until the next update of a stream with budget. Each interval divides the longer
+// ones, so that the streams of a client share their packets and wakeups.
+func (r *Replicas) computeInterval(budget time.Duration) time.Duration {
+	interval := maxReplicaInterval
+	for interval > max(budget/intervalDivisor, minReplicaInterval) {
+		interval /= 2
+	}
+	// An update can arrive just before its time.
+	const margin = minReplicaInterval / 8
+	return interval + margin - (time.Since(r.origin)+margin)%interval
+}
 
 // replicaStream keeps some replicas of one path at one index.
 type replicaStream struct {
@@ -77,7 +89,7 @@ func (s *replicaStream) followWatch(markLoaded func()) error {
 		return err
 	}
 	for {
-		watcher.Interval = min(max(watcher.Tables[0].Budget/intervalDivisor, minReplicaInterval), maxReplicaInterval)
+		watcher.Interval = r.computeInterval(watcher.Tables[0].Budget)
 		update, err := watcher.ReadUpdate(r.ctx)
 		if err == nil {
 			err = s.applyUpdate(&update, &watcher)

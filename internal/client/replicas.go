@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/paging"
@@ -23,6 +24,8 @@ const maxStreamPrefixes = 256
 type Replicas struct {
 	router   *Router
 	maxBytes int64
+	// origin is random, so that the updates of different clients are spread.
+	origin time.Time
 	// index is nil without prefixes. It is immutable, and its keys are results of keyspace.GetPartitionPrefix.
 	index     atomic.Pointer[map[string][]*replica]
 	allocator partition.Allocator
@@ -61,6 +64,7 @@ type replica struct {
 // Initialize must precede any other call. The rows take at most maxBytes.
 func (r *Replicas) Initialize(router *Router, maxBytes int64) {
 	r.router, r.maxBytes, r.replicas = router, maxBytes, map[string]*replica{}
+	r.origin = time.Now().Add(-rand.N(maxReplicaInterval))
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 }
 

@@ -182,6 +182,10 @@ func (w *Watcher) pollCurrent(ctx context.Context) (update rowwatch.Update, err 
 		return update, err
 	}
 	interval, margin := firstPollInterval, w.Router.options.ReadTimeout
+	if w.last.Code.IsFinal() {
+		// No other cache is tried meanwhile.
+		interval = rowwatch.MaxInterval
+	}
 	if status, age := w.last.Classify(w.Router.clock.Now(), 0); status != freshness.StatusRefused {
 		ttl := w.last.Limits.ComputeTTL(status, age)
 		interval = min(rowwatch.ComputeInterval(ttl, w.last.Limits.Budget), cmp.Or(w.Interval, rowwatch.MaxInterval))

@@ -46,6 +46,7 @@ func (w *rowWatch) addEvents(ctx context.Context, events []fanout.Event, observe
 // addChangedRows adds the rows that events have changed, as they were at index.
 func (w *rowWatch) addChangedRows(ctx context.Context, events []fanout.Event, index freshness.CommitIndex) *lookup.Answer {
 	var unresolved []watchTarget
+	w.rows = slices.Grow(w.rows, len(events))
 	for _, event := range events {
 		if negativecontrol.IsEnabled(negativecontrol.DroppedWatchEvents) && event.Index%64 == 0 {
 			continue

@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,7 +45,7 @@ func newWatchRegistry() *watchRegistry {
 	return &watchRegistry{
 		queueBudget:  fanout.Budget{MaxBytes: maxWatchQueueBytes},
 		loadSlots:    make(chan struct{}, maxLargeLoadCount),
-		loadLimiter:  rate.NewLimiter(largeLoadBytesPerSecond, maxUpdateBytes),
+		loadLimiter:  rate.NewLimiter(rate.Limit(loadBytesPerProcessor*runtime.GOMAXPROCS(0)), maxUpdateBytes),
 		foreignFeeds: map[feedID]*foreignFeed{},
 	}
 }

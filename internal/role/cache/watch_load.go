@@ -17,13 +17,15 @@ const (
 	maxUpdateBytes = 256 << 10
 	// A load beyond maxSmallLoadBytes is large. maxLargeLoadCount of those run at a time, so that each is short and few
 	// changes queue behind it. One that has run for loadSlotLease makes room for another.
-	maxSmallLoadBytes       = 128 << 10
-	maxLargeLoadCount       = 8
-	largeLoadBytesPerSecond = 64 << 20
-	loadSlotLease           = time.Second
+	maxSmallLoadBytes = 16 << 10
+	maxLargeLoadCount = 8
+	// loadBytesPerProcessor, each second, take about a third of its time.
+	loadBytesPerProcessor = 32 << 20
+	loadSlotLease         = time.Second
 	// A read has watchReadKeys keys, or minWatchReadKeys, which fit at any size.
 	watchReadKeys, minWatchReadKeys = 64, 8
-	rowOverheadBytes                = 16
+	// rowOverheadBytes makes the limits count the work for a small row.
+	rowOverheadBytes = 64
 )
 
 // watchLoad reads the current rows of a watch through the ordinary read path. Each read is valid at some index from
@@ -124,7 +126,11 @@ func (w *rowWatch) loadNextPart(ctx context.Context) *lookup.Answer {
 	target, batch := l.prefixes[0], w.newBatch()
 	defer batch.Arena.ReleaseValues()
 	batch.Range = l.page
-	batch.Range.Limit, batch.Range.MaxBytes = lookup.MaxPageRows, maxSmallLoadBytes
+	batch.Range.Limit, batch.Range.MaxBytes = lookup.MaxPageRows, maxUpdateBytes/2
+	if w.releaseLoadSlot == nil {
+		// The load can turn out to be large, and is then discarded until its turn.
+		batch.Range.Limit, batch.Range.MaxBytes = maxSmallLoadBytes/rowOverheadBytes/2, maxSmallLoadBytes
+	}
 	batch.AddKey(target.storedKey, l.floor)
 	if !target.route.isComputed {
 		batch.Items[0].DefinitionID = target.route.definitionID
@@ -136,10 +142,13 @@ func (w *rowWatch) loadNextPart(ctx context.Context) *lookup.Answer {
 	}
 	w.minAsOf = max(w.minAsOf, answer.ValidFrom)
 	var computedRows []watchTarget
-	var lastSuffix []byte
+	var keys lookup.Arena
+	rowCount, _, lastSuffix := lookup.Page(answer.Value).MeasureRows()
+	w.rows = slices.Grow(w.rows, rowCount)
+	key := slices.Clone(target.key)
 	for row := range lookup.Page(answer.Value).IterateRows {
-		key := slices.Concat(target.key, row.Suffix)
-		if lastSuffix = row.Suffix; target.route.isComputed {
+		key = append(key[:len(target.key)], row.Suffix...)
+		if key := keys.CopyBytes(key); target.route.isComputed {
 			computedRows = append(computedRows, target.selectRow(key))
 		} else {
 			w.addRow(target.selectRow(key), row.Value, row.Version)
@@ -177,19 +186,35 @@ func (w *rowWatch) newBatch() *lookup.Batch {
 	return batch
 }
 
+// readBatch pins a read of changed rows only if the resident ones do not do, because that takes the store's lock.
+func (w *rowWatch) readBatch(ctx context.Context, batch *lookup.Batch, kind readKind) {
+	defer batch.Arena.ReleaseValues()
+	if kind == readChangedRows {
+		lacksVersion := func(item lookup.Item) bool { return item.State != lookup.StateAnswered || item.ValidFrom > item.Floor }
+		if w.cache.ReadResident(batch) && !slices.ContainsFunc(batch.Items, lacksVersion) {
+			return
+		}
+		for i := range batch.Items {
+			batch.Items[i].Answer = lookup.Answer{}
+		}
+		batch.Arena.ReleaseValues()
+		batch.IsPinned = true
+	}
+	lookup.Read(ctx, w.cache, batch)
+}
+
 // readRows adds the rows with the keys of targets to w.rows. It returns a refused or an invalid answer, or nil.
 func (w *rowWatch) readRows(
 	ctx context.Context, targets []watchTarget, floor freshness.CommitIndex, kind readKind,
 ) *lookup.Answer {
 	for keyCount := watchReadKeys; len(targets) > 0; {
 		batch := w.newBatch()
-		batch.IsPinned = kind == readChangedRows
+		batch.Items = make([]lookup.Item, 0, min(keyCount, len(targets)))
 		for i, target := range targets[:min(keyCount, len(targets))] {
 			batch.AddKey(target.key, floor)
 			batch.Items[i].DefinitionID = target.route.definitionID
 		}
-		lookup.Read(ctx, w.cache, batch)
-		batch.Arena.ReleaseValues()
+		w.readBatch(ctx, batch, kind)
 		isTooLarge := func(item lookup.Item) bool { return item.Code == lookup.CodeTooLarge }
 		if keyCount > minWatchReadKeys && slices.ContainsFunc(batch.Items, isTooLarge) {
 			keyCount = minWatchReadKeys

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -120,12 +121,15 @@ func MergeEvents(events []Event) (merged []Event, mergedThrough freshness.Commit
 		key string
 		tag int
 	}
+	identify := func(event Event) identity {
+		return identity{unsafe.String(unsafe.SliceData(event.Key), len(event.Key)), event.Tag}
+	}
 	lastIndexes := make(map[identity]freshness.CommitIndex, len(events))
 	for _, event := range events {
-		lastIndexes[identity{string(event.Key), event.Tag}] = event.Index
+		lastIndexes[identify(event)] = event.Index
 	}
 	return slices.DeleteFunc(events, func(event Event) bool {
-		lastIndex := lastIndexes[identity{string(event.Key), event.Tag}]
+		lastIndex := lastIndexes[identify(event)]
 		if lastIndex != event.Index {
 			mergedThrough = max(mergedThrough, lastIndex)
 		}
