@@ -98,7 +98,8 @@ func TestReadHonorsTimeout(t *testing.T) {
 
 func TestLowPriorityComesLast(t *testing.T) {
 	runWithAndWithoutGateways(t, func(t *testing.T, gatewayCount int) {
-		const maxRate, seconds = 3000, 5
+		// The rate over 5 s has a standard deviation of 14 keys/s, which is half of its distance from the limit.
+		const maxRate, seconds = 3000, 20
 		c := startClusterWithGateways(t, maxRate, 1, gatewayCount)
 		tightened := c.startReads(10, time.Millisecond, func() readOutcome {
 			batch := newBatch("price", 10)
