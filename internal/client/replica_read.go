@@ -22,7 +22,8 @@ func (r *replica) beginRead(routes *RouteTable) (table *discovery.Table, isLocke
 	}
 	r.stream.mutex.RLock()
 	table = routes.FindTable(ViewBytes(r.table.Name))
-	if r.rows == nil || table == nil || table.DefinitionID != r.table.DefinitionID {
+	// The stream skips the changes of a dropped replica, and a reader can have found it before that.
+	if r.rows == nil || isDropped(r) || table == nil || table.DefinitionID != r.table.DefinitionID {
 		r.stream.mutex.RUnlock()
 		return nil, false
 	}
@@ -66,6 +67,10 @@ func (r *Replicas) ReadKeys(
 		prefetch.LoadLines(nil, addresses[:len(chunk)], min(64, rows.GetMeanRecordBytes()/3+1))
 		for i, key := range chunk {
 			if rows.PeekAt(hashes[i], positions[i], ViewBytes(key), &entry); !entry.Found {
+				// Only a cache can tell whether an unusual key is absent or invalid.
+				if table.ValidKeys != nil && !table.ValidKeys.MatchString(key) {
+					return 0, nil
+				}
 				visit(start+i, nil, 0)
 				continue
 			}
@@ -89,8 +94,9 @@ func (r *Replicas) ReadPage(
 	defer source.stream.mutex.RUnlock()
 	var page lookup.PageBuilder
 	_, isCopied := source.rows.CopyPage(ViewBytes(storedPrefix[len(source.storedPrefix):]), selected, &page)
-	// A cache rejects the range of a computed view.
-	if !isCopied || table.Definition != "" && !table.IsOrdered {
+	// A cache rejects the range of a computed view, and a prefix that no row can have.
+	mayBeInvalid := table.ValidKeys != nil && page.RowCount == 0 && storedPrefix != source.storedPrefix
+	if !isCopied || mayBeInvalid || table.Definition != "" && !table.IsOrdered {
 		return nil
 	}
 	*answer = source.stream.watermark

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,6 +64,7 @@ const onlineRowsSQL = `SELECT json_object_agg(key, value) FROM (
 	FROM stock GROUP BY store) AS rows (key, value)`
 
 type onlineRun struct {
+	watched *atomic.Pointer[freshpath.State]
 	t       *testing.T
 	server  *pgtest.Server
 	cluster *localcluster.Cluster
@@ -81,7 +83,9 @@ func startOnlineRun(t *testing.T, sourceCount int) *onlineRun {
 	r.cluster = startCluster(t, testcluster.BuildExecutable(t), shape, prepareDatabase(t, r.server, onlineConfig),
 		pgtest.FormatURL(r.server))
 	r.client = dialCluster(t, r.cluster)
+	r.watched = startWatch(t, r.client, "stock:{3}:")
 	r.requireRowsOfSQL()
+	requireReplicaRejectsMalformedKeys(t, dialCluster(t, r.cluster))
 	return r
 }
 
@@ -106,6 +110,7 @@ func (r *onlineRun) requireRowsOfSQL() {
 	requirePages(r.t, session, "stock:{1}:", expected)
 	requirePages(r.t, session, "stock:{3}:", expected)
 	requireValues(r.t, session, expected)
+	requireWatchedRows(r.t, r.watched, "stock:{3}:", session.GetFloor("stock"), expected)
 }
 
 // requireValues compares the first answer of each key with expected, in which null means absent.

@@ -2,6 +2,7 @@
 package discovery
 
 import (
+	"regexp"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
@@ -45,6 +46,8 @@ type Table struct {
 	// HasRanges says that every node can read ranges, and IsOrdered that the table is a view with order_by.
 	HasRanges bool `json:"has_ranges,omitempty"`
 	IsOrdered bool `json:"is_ordered,omitempty"`
+	// ValidKeys is nil if every key of the table is valid. Otherwise those that it matches are, among others.
+	ValidKeys *regexp.Regexp `json:"valid_keys,omitempty"`
 	// AffectedPaths are the paths whose floors a write to the table raises.
 	AffectedPaths []string `json:"affected_paths"`
 }
