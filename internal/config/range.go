@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -17,6 +18,19 @@ func (t *Table) CheckPrefix(prefix []byte) error {
 			"read a range of a base table, or of a view with order_by", ErrInvalidKey, t.Name)
 	case keyspace.GetPartitionPrefix(prefix) == nil:
 		return fmt.Errorf("%w: prefix=%.80q lacks a whole hash tag, as in \"%s:{tag}:\"", ErrInvalidKey, prefix, t.Name)
+	case t.IsOrdered() && t.hasMappedKeys:
+		return t.CheckKey(bytes.TrimSuffix(keyspace.AppendPrintableKey(nil, prefix), []byte("|")))
+	}
+	return t.CheckKeyStart(prefix)
+}
+
+// CheckKeyStart is CheckKey for every key that starts with prefix.
+func (t *Table) CheckKeyStart(prefix []byte) error {
+	if !t.hasMappedKeys || t.Schema == nil {
+		return nil
+	}
+	if err := t.Schema.CheckPrefix(prefix); err != nil {
+		return fmt.Errorf("%w: no mapping produces a key with prefix=%.80q: %w", ErrInvalidKey, prefix, err)
 	}
 	return nil
 }

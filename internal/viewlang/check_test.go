@@ -315,6 +315,9 @@ func TestCheckKeyAcceptsOnlyKeysThatRowsCanHave(t *testing.T) {
 		"t:{7}:5%:1": false, "t:{7}:a:+1": false,
 	} {
 		require.Equal(t, isValid, schema.CheckKey([]byte(key)) == nil, key)
+		for length := 0; isValid && length <= len(key); length++ {
+			require.NoError(t, schema.CheckPrefix([]byte(key[:length])))
+		}
 	}
 	for name := range sqlTypes {
 		schema := buildSchema("t:<" + name + ">:<character(9)>-<numeric(9,2)>")

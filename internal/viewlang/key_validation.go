@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/viewlang/scalar"
@@ -25,11 +26,56 @@ func (s *Schema) CheckKey(key []byte) error {
 	}
 	for i, t := range s.key.parts {
 		if !t.isKeyPart(parts[i]) {
-			return fmt.Errorf("its table has only keys of the form %s, and %.80q is not the text of %s there, as %s is",
-				s.key, parts[i], t.partName, t.appendExample(nil, 1))
+			return s.describeInvalidPart(t, parts[i])
 		}
 	}
 	return nil
+}
+
+func (s *Schema) describeInvalidPart(t *valueType, text string) error {
+	return fmt.Errorf("its table has only keys of the form %s, and %.80q is not the text of %s there, as %s is",
+		s.key, text, t.partName, t.appendExample(nil, 1))
+}
+
+// CheckPrefix fails only if no key of the table can start with prefix. It accepts whatever follows the start of a part
+// that can contain its separator.
+func (s *Schema) CheckPrefix(prefix []byte) error {
+	for i, remaining := 0, aliasString(prefix); s.key != nil; i++ {
+		if strings.HasPrefix(s.key.literals[i], remaining) {
+			break
+		}
+		text, isMatch := strings.CutPrefix(remaining, s.key.literals[i])
+		if !isMatch || i == len(s.key.parts) {
+			return fmt.Errorf("its table has only keys of the form %s", s.key)
+		}
+		t, separator, end := s.key.parts[i], s.key.literals[i+1], -1
+		if separator == "" && i+1 < len(s.key.parts) || separator != "" && t.canContain(separator[0]) {
+			break
+		} else if separator != "" {
+			end = strings.IndexByte(text, separator[0])
+		}
+		if end < 0 && t.mayStartKeyPart(text) {
+			break
+		} else if end < 0 {
+			return s.describeInvalidPart(t, text)
+		} else if !t.isKeyPart(text[:end]) {
+			return s.describeInvalidPart(t, text[:end])
+		}
+		remaining = text[end:]
+	}
+	return nil
+}
+
+// mayStartKeyPart is exact for integers and UUIDs, and otherwise true.
+func (t *valueType) mayStartKeyPart(text string) bool {
+	switch {
+	case integerBitCounts[t.sqlName] > 0 && t.keyColumn != "":
+		return t.isKeyPart(text) || t.isKeyPart(text+"1")
+	case t.scalar == scalar.UUID && t.escape == 0:
+		example := t.appendExample(nil, 1)
+		return t.isKeyPart(text + string(example[min(len(text), len(example)):]))
+	}
+	return true
 }
 
 func (t *valueType) isKeyPart(text string) bool {

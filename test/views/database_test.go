@@ -56,6 +56,9 @@ func loadDatabase(t *testing.T, server *pgtest.Server, mappings map[string]strin
 		d.rows[table] = d.readRows(shape)
 		for key := range d.rows[table] {
 			require.NoError(t, inspected.Config.FindTable([]byte(table)).CheckKey([]byte(key)))
+			for length := range len(key) + 1 {
+				require.NoError(t, inspected.Config.FindTable([]byte(table)).CheckKeyStart([]byte(key[:length])))
+			}
 		}
 	}
 	return d

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/protocol/threads"
@@ -115,11 +116,16 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 	if minBytes > request.MaxBytes {
 		return &partition.Transfer{ExcessBytes: min(minBytes, 2*partition.MaxBytes)}, nil
 	}
-	group := keyGroup{itemIndexes: []int{0}, keys: [][]byte{prefix}}
+	group := keyGroup{dataset: dataset, itemIndexes: []int{0}, keys: [][]byte{prefix}}
 	if r.Config != nil {
 		group.addStatusKeys(r.Config.Load())
 	}
-	status, err := group.readTableStatus(dataset)
+	// A view's rows are computed from resolved ones, so the statuses of its inputs must not be applied to them again.
+	isResolved := group.config != nil && group.statuses[0].table == string(keyspace.GetTable(prefix))
+	var status tableStatus
+	if isResolved {
+		status, err = group.readFirstStatus()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +151,7 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 		return nil, err
 	case transfer.Size.GetBytes() > request.MaxBytes:
 		return &partition.Transfer{ExcessBytes: transfer.Size.GetBytes()}, nil
-	case group.config != nil && (status.Cause != "" || group.statuses[0].version != status.version):
+	case !group.areTablesCurrent() || isResolved && status.version != group.statuses[0].version:
 		return nil, fmt.Errorf("the table of partition=%.80q was not current throughout the read", prefix)
 	case dataset.GetTracker().GetLineage().GetLast() != lineage.GetLast():
 		return nil, errors.New("the node's lineage has changed during the read")
@@ -161,12 +167,13 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 	return transfer, nil
 }
 
-// readTableStatus returns the status of the only table of g, or the zero value unless the source is PostgreSQL.
-func (g *keyGroup) readTableStatus(dataset Dataset) (status tableStatus, err error) {
-	if g.config != nil {
-		_, err = dataset.ReadRows(g.keys[1:2], func(_ int, value []byte, version freshness.CommitIndex) {
-			status = tableStatus{Status: tablestatus.Decode(value), version: version}
-		})
-	}
+func (g *keyGroup) readFirstStatus() (status tableStatus, err error) {
+	_, err = g.dataset.ReadRows(g.keys[1:2], func(_ int, value []byte, version freshness.CommitIndex) {
+		status = tableStatus{Status: tablestatus.Decode(value), version: version}
+	})
 	return status, err
+}
+
+func (g *keyGroup) areTablesCurrent() bool {
+	return g.config == nil || !slices.ContainsFunc(g.statuses, func(status tableStatus) bool { return status.Cause != "" })
 }

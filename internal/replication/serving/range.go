@@ -54,11 +54,15 @@ func (g *keyGroup) scanPage(
 ) (lookup.Page, freshness.CommitIndex, error) {
 	var page lookup.PageBuilder
 	page.Reset(selected)
-	statusKeys, own := g.keys[len(g.itemIndexes):], &tablestatus.Status{}
+	// own resolves the rows of a base table. valid is the interval of that, or of the only input of a view.
+	statusKeys, own, valid := g.keys[len(g.itemIndexes):], &tablestatus.Status{}, &tablestatus.Interval{}
 	for i := range g.statuses {
-		if g.statuses[i] = (tableStatus{table: g.statuses[i].table}); g.config != nil &&
-			g.statuses[i].table == string(keyspace.GetTable(item.Key)) {
-			own = &g.statuses[i].Status
+		status := &g.statuses[i]
+		*status = tableStatus{table: status.table}
+		if g.config != nil && slices.Equal(g.listBaseTables(item.Key), []string{status.table}) {
+			if valid = &status.LastValid; status.table == string(keyspace.GetTable(item.Key)) {
+				own = &status.Status
+			}
 		}
 	}
 	addRow := func(key, value []byte, version freshness.CommitIndex) bool {
@@ -67,8 +71,8 @@ func (g *keyGroup) scanPage(
 			return g.recordStatus(len(g.itemIndexes)+position, value, version)
 		}
 		row := own.ResolveForCache(tablestatus.Row{Value: value, IsFound: true, Version: version})
-		if item.Version = max(item.Version, row.Version); own.LastValid.IsIntact {
-			row.Version = min(row.Version, own.LastValid.Through)
+		if item.Version = max(item.Version, row.Version); valid.IsIntact {
+			row.Version = min(row.Version, valid.Through)
 		}
 		return !row.IsFound || page.AddRow(key[len(item.Key):], row.Value, row.Version)
 	}

@@ -23,7 +23,9 @@ type pageAssembly struct {
 	route  *tableRoute
 	prefix []byte
 	// status resolves the rows, unless it is nil.
-	status    *tablestatus.Status
+	status *tablestatus.Status
+	// lastValid is set if the base tables of route are outdated.
+	lastValid tablestatus.Interval
 	position  freshness.CommitIndex
 	validFrom freshness.CommitIndex
 	// failure is the value that stands for the page, if one of its rows has failed.
@@ -36,6 +38,7 @@ func (t *tableRead) newPageAssembly(prefix []byte, usesStatus bool) *pageAssembl
 	a := &pageAssembly{route: t.route, prefix: prefix, position: rows.GetPosition()}
 	if statuses := rows.LoadStatuses(); statuses != nil && usesStatus {
 		a.status = statuses.FindRow(keyspace.GetTable(prefix))
+		a.lastValid = statuses.CombineTables(t.route.BaseTables).LastValid
 	}
 	a.Reset(&t.parent.batch.Range)
 	return a
@@ -43,7 +46,7 @@ func (t *tableRead) newPageAssembly(prefix []byte, usesStatus bool) *pageAssembl
 
 // addRow is a rowcache.RowVisitor. It does for one row what answerThroughStatus and refuseFailedRow do for a key.
 func (a *pageAssembly) addRow(suffix []byte, row tablestatus.Row) bool {
-	isIntact := a.status != nil && a.status.LastValid.IsIntact && row.Version <= a.position
+	isIntact := a.lastValid.IsIntact && row.Version <= a.position
 	if a.status != nil {
 		row = a.status.ResolveRow(row)
 	}
@@ -53,7 +56,7 @@ func (a *pageAssembly) addRow(suffix []byte, row tablestatus.Row) bool {
 		}
 	}
 	if isIntact {
-		row.Version = min(row.Version, a.status.LastValid.Through)
+		row.Version = min(row.Version, a.lastValid.Through)
 	}
 	if cause, isFailure := lookup.DecodeRowFailure(row.Value); isFailure && a.route.holdsJSON && !a.IsFull() {
 		key := append([]byte(string(a.prefix)), suffix...)

@@ -131,7 +131,7 @@ func resolveTarget(route *tableRoute, target rowwatch.Target) (_ watchTarget, st
 	switch {
 	case route.isComputed && target.IsPrefix:
 		if streamKeys, err = listInputPrefixes(route.View, target.Key); err == nil {
-			resolved.storedKey = streamKeys[0]
+			resolved.storedKey, err = streamKeys[0], route.CheckKeyStart(target.Key)
 		}
 		return resolved, streamKeys, err
 	case route.isComputed:
