@@ -14,6 +14,7 @@ import (
 	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/rowcache"
@@ -186,5 +187,6 @@ func (d *dataset) fetchPartition(ctx context.Context, load *rowcache.PartitionLo
 		return err
 	}
 	d.rows.Tracker.WaitForPosition(ctx, transfer.Index)
+	defer threads.ExpandIfSlow(time.Now())
 	return load.InstallTransfer(transfer)
 }

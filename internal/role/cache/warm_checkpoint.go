@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/hotkeys"
 	"github.com/betterfield/freshpath/internal/rowcache"
@@ -15,6 +16,8 @@ const (
 	// times their cost.
 	minCheckpointInterval   = 10 * time.Second
 	checkpointDelayPerEntry = 50 * time.Microsecond
+	// The checkpoint of a larger cache would delay the reads of a sole scheduler thread.
+	maxLightCheckpointBytes = 1 << 20
 	// A checkpoint is due once 1/checkpointChangeDivisor of the entries are new, or a partition is.
 	checkpointChangeDivisor = 10
 	// scanPartEntryCount bounds how long a scan holds the store's lock, to about 0.1 ms.
@@ -71,6 +74,9 @@ type checkpointer struct {
 // saveCheckpoint does nothing while the entries have hardly changed. It returns the delay before the next call.
 func (p *checkpointer) saveCheckpoint(ctx context.Context) time.Duration {
 	env, current := p.cache.env, p.cache.layout.Load()
+	if current.store.GetStatistics().ResidentBytes > maxLightCheckpointBytes {
+		threads.Expand()
+	}
 	if err := p.partitions.savePartitions(current.getBaseDataset()); err != nil {
 		env.Logger.Warn("cannot save the partitions, so a restart will load them from the replicas", "error", err)
 	}
