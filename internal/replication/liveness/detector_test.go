@@ -174,9 +174,9 @@ func FuzzReports(f *testing.F) {
 	d := New(testenv.New(f, simnet.New(), placement, "cache", config.Default()), cache)
 	d.adoptTopology(placement)
 	d.updateConditions()
-	f.Add(d.appendReports(nil, d.env.Clock.Now()))
+	f.Add(d.appendReports(nil, d.env.Clock.Now(), 1))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		_ = d.mergeReports(payload, d.env.Clock.Now())
+		_, _ = d.mergeReports(payload, d.env.Clock.Now())
 		for _, state := range d.states {
 			require.LessOrEqual(t, state.issuedAt, freshness.NewMoment(d.env.Clock.Now()))
 		}

@@ -18,24 +18,34 @@ import (
 )
 
 const (
-	// kindReports has an ignored payload in a request. A reply holds how long the request was held, and codec.Fields.
+	// kindReports is empty or has codec.Fields in a request. A reply holds how long the request was held, and those.
 	// For each cache that is not silent follow the hash of its name, the age of its report in milliseconds,
 	// report.isFresh, and codec.Fields.
 	kindReports wire.Kind = 1
 	// tagHasExited is the field of report.hasExited.
 	tagHasExited codec.Tag = 1
+	// tagReplyCount is the number of further replies that a request accepts, or that follow a reply.
+	tagReplyCount codec.Tag = 1
+	// A request costs a wakeup, and each second since it adds the tolerated drift to the ages.
+	maxFurtherReplies = 3
 	// minRedialDelay lets an exiting process close its listener after its connections.
 	minRedialDelay = 10 * time.Millisecond
 )
 
-// serveReports holds each poll but the first until this node's next tick of pollInterval, or until an exit is reported.
+// serveReports holds each reply but the first until this node's next tick of pollInterval, or until an exit is reported.
 func (d *Detector) serveReports(ctx context.Context, conn *wire.Conn) {
 	_, exited := d.lastExited.Watch()
-	for isFirst := true; ; isFirst = false {
-		if _, _, err := conn.ReadKnownFrame(kindReports); err != nil {
+	var receivedAt clock.Time
+	for isFirst, furtherCount := true, uint64(0); ; isFirst = false {
+		if furtherCount > 0 {
+			furtherCount--
+		} else if _, payload, err := conn.ReadKnownFrame(kindReports); err == nil {
+			decoder := codec.NewDecoder(payload)
+			receivedAt, furtherCount = d.env.Clock.Now(), decoder.ReadFields().GetUint(tagReplyCount)
+		} else {
 			return
 		}
-		receivedAt, holdTime := d.env.Clock.Now(), watch.ComputeTickDelay(d.env.Self.Name, pollInterval)
+		holdTime := watch.ComputeTickDelay(d.env.Self.Name, pollInterval)
 		if isFirst {
 			holdTime = 0
 		}
@@ -46,17 +56,19 @@ func (d *Detector) serveReports(ctx context.Context, conn *wire.Conn) {
 			return
 		}
 		_, exited = d.lastExited.Watch()
-		if conn.Write(kindReports, func(buffer []byte) []byte { return d.appendReports(buffer, receivedAt) }) != nil {
+		encode := func(buffer []byte) []byte { return d.appendReports(buffer, receivedAt, furtherCount) }
+		if conn.Write(kindReports, encode) != nil {
 			return
 		}
 	}
 }
 
-func (d *Detector) appendReports(buffer []byte, receivedAt clock.Time) []byte {
+func (d *Detector) appendReports(buffer []byte, receivedAt clock.Time, furtherCount uint64) []byte {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := d.env.Clock.Now()
-	buffer = codec.EndFields(codec.AppendUint(buffer, max(0, now.Sub(receivedAt))))
+	buffer = codec.AppendUint(buffer, max(0, now.Sub(receivedAt)))
+	buffer = codec.EndFields(codec.AppendUintField(buffer, tagReplyCount, furtherCount))
 	for hash, state := range d.states {
 		if age := state.issuedAt.ComputeAge(now); age <= silenceTimeout {
 			buffer = codec.AppendUint(codec.AppendUint(buffer, hash), freshness.RoundUpToMilliseconds(age))
@@ -67,12 +79,12 @@ func (d *Detector) appendReports(buffer []byte, receivedAt clock.Time) []byte {
 }
 
 // mergeReports counts ages from requestedAt, so that a report that circulates only gets older.
-func (d *Detector) mergeReports(payload []byte, requestedAt clock.Time) error {
+func (d *Detector) mergeReports(payload []byte, requestedAt clock.Time) (hasFurtherReply bool, _ error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	decoder := codec.NewDecoder(payload)
 	held := min(decoder.ReadDuration(), d.env.Clock.Now().Sub(requestedAt))
-	decoder.SkipFields()
+	hasFurtherReply = decoder.ReadFields().GetUint(tagReplyCount) > 0
 	for len(decoder.GetRemaining()) > 0 {
 		state, age := d.states[decoder.ReadUint()], time.Duration(decoder.ReadBoundedUint(uint64(silenceTimeout.Milliseconds())))*time.Millisecond
 		received := report{issuedAt: freshness.ConvertAge(requestedAt, held, age), isFresh: decoder.ReadBool()}
@@ -80,7 +92,7 @@ func (d *Detector) mergeReports(payload []byte, requestedAt clock.Time) error {
 			d.mergeReport(state, received)
 		}
 	}
-	return decoder.Finish()
+	return hasFurtherReply, decoder.Finish()
 }
 
 // mergeReport keeps the later report. The caller holds mutex.
@@ -125,12 +137,19 @@ func (d *Detector) pollConnection(ctx context.Context, conn *wire.Conn) {
 	defer context.AfterFunc(ctx, conn.Close)()
 	timeout := time.AfterFunc(silenceTimeout, conn.Close)
 	defer timeout.Stop()
-	for isOpen := true; isOpen; isOpen = timeout.Reset(silenceTimeout) {
-		requestedAt := d.env.Clock.Now()
-		if conn.Write(kindReports, nil) != nil {
-			return
+	request := codec.EndFields(codec.AppendUintField(nil, tagReplyCount, maxFurtherReplies))
+	var requestedAt clock.Time
+	for isOpen, hasFurtherReply := true, false; isOpen; isOpen = timeout.Reset(silenceTimeout) {
+		if !hasFurtherReply {
+			if requestedAt = d.env.Clock.Now(); conn.Write(kindReports, wire.EncodeBytes(request)) != nil {
+				return
+			}
 		}
-		if _, payload, err := conn.ReadKnownFrame(kindReports); err != nil || d.mergeReports(payload, requestedAt) != nil {
+		_, payload, err := conn.ReadKnownFrame(kindReports)
+		if err == nil {
+			hasFurtherReply, err = d.mergeReports(payload, requestedAt)
+		}
+		if err != nil {
 			return
 		}
 	}
