@@ -135,7 +135,7 @@ func (s *callServer) serveGroup() ReceiveStep {
 		case conn.inputRefusal != nil:
 			call.Fail(conn.inputRefusal)
 		case method == kindSendTime:
-			s.arrivedAt, step = conn.arrivals.estimateArrival(time.Duration(id)), StepRead
+			s.arrivedAt, step = conn.arrivals.estimateArrival(time.Duration(id), conn.input.Data), StepRead
 		case method == MethodPing:
 			call.ReplyInline(nil)
 		default:

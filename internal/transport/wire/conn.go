@@ -63,6 +63,8 @@ type Conn struct {
 	// output is held only while it has frames. outputBuffer takes it back to its pool.
 	output       []byte
 	outputBuffer *[]byte
+	// sendTimeIndex is that of the payload of the last kindSendTime frame in output, or zero.
+	sendTimeIndex int
 	// outputMemory covers output and the writingBytes of the current write call.
 	outputMemory memory.Reservation
 	writingBytes int
@@ -220,7 +222,7 @@ func (c *Conn) takeOutputAndUnlock() (frames *[]byte) {
 		frames = new([]byte)
 	}
 	*frames, c.writingBytes = c.output, len(c.output)
-	c.output, c.outputBuffer = nil, nil
+	c.output, c.outputBuffer, c.sendTimeIndex = nil, nil, 0
 	if c.hasLargeOutput.Load() {
 		c.hasLargeOutput.Store(false)
 	}

@@ -29,7 +29,9 @@ type arrivalEstimator struct {
 	// hasBacklog says that the last Read filled its buffer.
 	hasBacklog bool
 	// hasEmptied says that notBefore has advanced since sendTime was received.
-	hasEmptied       bool
+	hasEmptied bool
+	// isAnchored says that offset already agrees with the last send time in the input of the last Read.
+	isAnchored       bool
 	sendTime, offset time.Duration
 }
 
@@ -46,7 +48,7 @@ func (e *arrivalEstimator) recordRead(isFull bool) {
 	now := time.Now()
 	readAt := now.Sub(e.origin)
 	e.hasEmptied = e.hasEmptied || e.emptyAt != e.notBefore
-	e.notBefore, e.notAfter, e.timestamp = e.emptyAt, readAt, 0
+	e.notBefore, e.notAfter, e.timestamp, e.isAnchored = e.emptyAt, readAt, 0, false
 	if e.timer != nil {
 		if arrivedAt := e.timer.GetArrivalTime(); !arrivedAt.IsZero() {
 			e.notAfter = max(readAt-max(0, now.Sub(arrivedAt)), e.notBefore)
@@ -60,8 +62,8 @@ func (e *arrivalEstimator) recordRead(isFull bool) {
 	}
 }
 
-// estimateArrival returns when the reads that were sent at sendTime arrived.
-func (e *arrivalEstimator) estimateArrival(sendTime time.Duration) time.Time {
+// estimateArrival returns when the reads that were sent at sendTime arrived. laterFrames follow that in the input.
+func (e *arrivalEstimator) estimateArrival(sendTime time.Duration, laterFrames []byte) time.Time {
 	arrivedAt := sendTime + e.offset
 	switch {
 	case e.sendTime == 0:
@@ -69,14 +71,36 @@ func (e *arrivalEstimator) estimateArrival(sendTime time.Duration) time.Time {
 	case e.hasEmptied:
 		arrivedAt += (sendTime - e.sendTime) / maxRateErrorDivisor
 	}
+	if arrivedAt < e.notAfter && e.timestamp != 0 && !e.hasBacklog && !e.isAnchored {
+		// The kernel has dated the last send. What that has lost in its sender or in the network is no queue of this host.
+		arrivedAt, e.isAnchored = max(arrivedAt, e.notAfter-(findLastSendTime(laterFrames, sendTime)-sendTime)), true
+	}
 	arrivedAt = min(max(arrivedAt, e.notBefore), e.notAfter)
 	e.sendTime, e.offset, e.hasEmptied = sendTime, arrivedAt-sendTime, false
 	return e.origin.Add(arrivedAt)
 }
 
-// appendSendTimeLocked dates the reads that follow. Their own frames report a failure of the connection.
+// findLastSendTime returns the highest of sendTime and the send times in frames.
+func findLastSendTime(frames []byte, sendTime time.Duration) time.Duration {
+	for len(frames) > headerBytes {
+		if Kind(frames[4]) == kindSendTime {
+			value, _ := binary.Uvarint(frames[headerBytes:]) // It is zero for an incomplete frame.
+			sendTime = max(sendTime, time.Duration(value))
+		}
+		frames = frames[min(uint64(len(frames)), headerBytes+uint64(binary.LittleEndian.Uint32(frames))):]
+	}
+	return sendTime
+}
+
+// appendSendTimeLocked dates the reads that follow, and those in the output that have yet to be written, which cannot
+// arrive earlier. Their own frames report a failure of the connection.
 func (c *Caller) appendSendTimeLocked() (now time.Duration) {
 	now = max(1, time.Since(c.origin))
-	_ = c.appendFrameLocked(kindSendTime, noCallID, func(buffer []byte) []byte { return binary.AppendUvarint(buffer, uint64(now)) })
+	encoded := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(now))
+	if start := c.sendTimeIndex; start > 0 && int(c.output[start-headerBytes]) == len(encoded) {
+		copy(c.output[start:], encoded)
+	} else if c.appendFrameLocked(kindSendTime, CallID(now), nil) == nil {
+		c.sendTimeIndex = len(c.output) - len(encoded)
+	}
 	return now
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,7 +18,7 @@ func TestOnlyABacklogCountsAsQueueingDelay(t *testing.T) {
 				time.Sleep(readInterval)
 				estimator.recordRead(isFull)
 				sendTime += sendInterval
-				delay = time.Since(estimator.estimateArrival(sendTime))
+				delay = time.Since(estimator.estimateArrival(sendTime, nil))
 			}
 			return delay
 		}
@@ -55,4 +56,44 @@ func TestKernelDatesInputThatWaitedInTheSocket(t *testing.T) {
 		estimator.recordRead(false)
 		return err == nil && estimator.notAfter > estimator.notBefore && readAt-estimator.notAfter >= wait/2
 	}, 10*time.Second, time.Millisecond)
+}
+
+type fixedArrivalTimer struct{ arrivedAt time.Time }
+
+func (f *fixedArrivalTimer) GetArrivalTime() time.Time { return f.arrivedAt }
+
+func TestDelayOfSenderOrNetworkIsNoQueueingDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, timer := &Caller{Conn: &Conn{}, origin: time.Now()}, new(fixedArrivalTimer)
+		estimator := arrivalEstimator{timer: timer, origin: time.Now()}
+		// queueReads queues two reads, 100 ms apart.
+		queueReads := func(sharesWrite bool) (frames []byte) {
+			for i := range 2 {
+				time.Sleep(100 * time.Millisecond)
+				sender.mutex.Lock()
+				if sender.appendSendTimeLocked(); sharesWrite && i == 0 {
+					sender.mutex.Unlock()
+				} else {
+					frames = append(frames, *sender.takeOutputAndUnlock()...)
+				}
+			}
+			return frames
+		}
+		// receiveReads returns the estimated delay of the first read.
+		receiveReads := func(frames []byte, transitTime, socketTime time.Duration) time.Duration {
+			time.Sleep(transitTime)
+			timer.arrivedAt = time.Now()
+			time.Sleep(socketTime)
+			estimator.recordRead(false)
+			sendTime, byteCount := binary.Uvarint(frames[headerBytes:])
+			return time.Since(estimator.estimateArrival(time.Duration(sendTime), frames[headerBytes+byteCount:]))
+		}
+		time.Sleep(time.Second)
+		require.Zero(t, receiveReads(queueReads(true), 0, 0))
+		require.Zero(t, receiveReads(queueReads(true), 0, 0), "the sender's flusher was late")
+		require.Zero(t, receiveReads(queueReads(true), 500*time.Millisecond, 0), "the sender was paused")
+		require.Zero(t, receiveReads(queueReads(true), 0, 0))
+		require.GreaterOrEqual(t, receiveReads(queueReads(false), 0, 30*time.Millisecond), 100*time.Millisecond,
+			"the first of two writes has waited in the socket")
+	})
 }
