@@ -126,3 +126,18 @@ func TestClientsThatStartTogetherConnectOnlyToTheirRegion(t *testing.T) {
 		assert.EqualValues(t, 2*cacheCount*clientCount, f.dialCount.Load())
 	})
 }
+
+func TestClientsOfLostRegionSpreadOverBothOthers(t *testing.T) {
+	t.Parallel()
+	runWithRegions(t, modelShape{3, 2, 5}, config.Default(), func(t *testing.T, f *modelFleet) {
+		for _, c := range f.caches {
+			c.stop()
+		}
+		f.offerLoadEverywhere(0.6, 500*time.Millisecond)
+		actual := f.offerLoadEverywhere(0.6, 1500*time.Millisecond)
+		assert.EqualValues(t, 1, actual.answeredShare)
+		for _, region := range f.regions[1:] {
+			assert.Zero(t, region.caches[0].env.Admission.GetRefusedCount())
+		}
+	})
+}

@@ -90,8 +90,8 @@ func (s *Session) GetRange(ctx context.Context, prefix string, options ...RangeO
 		return Page{}, err
 	}
 	defer c.openReads.EndRead()
-	if !c.openReads.AdmitRead(c.router, []string{prefix}) {
-		return Page{}, errOpenReads
+	if refusal := c.admitRead([]string{prefix}); refusal != nil {
+		return Page{}, refusal
 	}
 	c.router.SampleRead([]string{prefix})
 	state := readStatePool.Get().(*readState)

@@ -67,9 +67,9 @@ func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, r
 	}
 	s.floors.Router.PrefetchRoutes()
 	defer c.openReads.EndRead()
-	if !c.openReads.AdmitRead(c.router, keys) {
+	if refusal := c.admitRead(keys); refusal != nil {
 		for i := range results {
-			results[i] = Result{Err: errOpenReads}
+			results[i] = Result{Err: refusal}
 		}
 		return nil
 	}

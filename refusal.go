@@ -56,6 +56,22 @@ func (e *RefusalError) Is(target error) bool {
 	return target == ErrStale || target == ErrUnauthorized && e.Code == RefusalUnauthorized
 }
 
+// admitRead returns nil if a read may start. Either way openReads.EndRead must follow.
+func (c *Client) admitRead(keys []string) *RefusalError {
+	switch {
+	case !c.openReads.AdmitRead(c.router, keys):
+		return errOpenReads
+	case c.router.IsProcessOverloaded():
+		return errRunQueue
+	}
+	return nil
+}
+
+var errRunQueue = &RefusalError{
+	Code:   RefusalOverloaded,
+	Reason: fmt.Sprintf("the goroutines of this process wait over %v for a processor", client.MaxRunQueueDelay),
+}
+
 var errOpenReads = &RefusalError{
 	Code:   RefusalOverloaded,
 	Reason: fmt.Sprintf("this client has reached its limit of %d open reads", client.MaxOpenReads),

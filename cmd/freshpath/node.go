@@ -26,6 +26,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/version"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/store/volatile"
@@ -104,6 +105,7 @@ func (c *nodeCommand) Run(ctx context.Context, access *accessFlags) (err error) 
 	options := node.Options{
 		Name: c.Name, ListenHost: c.ListenHost, RequiresLoopback: access.IdentityDir == "", ForcesTopology: c.ForceTopology,
 		PostgresURL: c.Postgres, ServesProfiles: c.Pprof, Logger: c.newLogger(), Metrics: prometheus.NewRegistry(),
+		Stalls: watch.ProcessStalls,
 	}
 	if access.IdentityDir != "" {
 		if options.Identity, err = security.LoadIdentity(access.IdentityDir); err != nil {

@@ -18,6 +18,9 @@ const (
 	overloadDuration   = 100 * time.Millisecond
 	// Both limits are higher by reservedReads for each rank in use that is shed earlier.
 	reservedReads = maxOverloadedReads / 4
+	// MaxRunQueueDelay is a third of the default timeout of a read, which passes its process's run queue about three
+	// times. Beyond it, a read only takes processor time from the others.
+	MaxRunQueueDelay = 800 * time.Millisecond
 )
 
 // OpenReads limits the concurrent reads of a Client.
@@ -51,6 +54,11 @@ func (o *OpenReads) AdmitRead(router *Router, keys []string) bool {
 		o.refusedAt[rank].Store(uint64(freshness.NewMoment(now)))
 	}
 	return count <= limit
+}
+
+// IsProcessOverloaded reports whether goroutines keep waiting over MaxRunQueueDelay for a processor.
+func (r *Router) IsProcessOverloaded() bool {
+	return r.endpoint.Stalls.IsQueueLongerThan(MaxRunQueueDelay)
 }
 
 // EndRead ends the read of an AdmitRead.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -59,11 +60,15 @@ type Router struct {
 // DialRouter returns once a cache has described the cluster, and those of the region are connected.
 // ctx bounds only that, and gives the clock.
 func DialRouter(ctx context.Context, options RouterOptions) (*Router, error) {
+	var stalls *watch.StallMonitor
+	if !clock.IsReplaced(ctx) {
+		stalls = watch.ProcessStalls
+	}
 	r := &Router{
 		options: options, clock: clock.FromContext(ctx),
 		endpoint: &wire.Endpoint{
-			Network: newNetwork(options.DialContext), TLSConfig: options.TLSConfig, Token: options.Token,
-			SendsImmediately: options.SendImmediately,
+			Network: newNetwork(options.DialContext, stalls), TLSConfig: options.TLSConfig, Token: options.Token,
+			SendsImmediately: options.SendImmediately, Stalls: stalls,
 		},
 		refreshLock: make(chan struct{}, 1), seedAddresses: map[string]string{},
 	}

@@ -52,6 +52,8 @@ type attempt struct {
 	peer               *Peer
 	itemIndexes        []int
 	isOpen, hasReplied bool
+	// startedAt is an elapsed time. The attempt is overdue hedgeDelay later.
+	startedAt, hedgeDelay time.Duration
 }
 
 func (a attempt) mayReply() bool { return a.isOpen && !a.peer.IsSilent() }
@@ -59,7 +61,7 @@ func (a attempt) mayReply() bool { return a.isOpen && !a.peer.IsSilent() }
 func (h *hedger) run(ctx context.Context) {
 	h.startedAt, h.failure = time.Now().Add(-h.pool.clock.Now().Sub(h.sentAt)), errNoPeer
 	if h.caller != nil {
-		h.attempts = []attempt{{peer: h.peer, itemIndexes: h.itemIndexes, isOpen: true}}
+		h.attempts = []attempt{{peer: h.peer, itemIndexes: h.itemIndexes, isOpen: true, hedgeDelay: h.request.AlarmDelay}}
 	} else if h.peer != nil {
 		h.startAttempt(ctx, h.peer, false)
 	}
@@ -154,7 +156,7 @@ func (h *hedger) recordTimeout(elapsed time.Duration) {
 		h.failure = timeoutError{h.failure}
 	}
 	for _, attempt := range h.attempts {
-		if attempt.isOpen && elapsed >= h.options.HedgeDelay {
+		if attempt.isOpen && h.pool.discountStalls(elapsed) >= max(h.options.HedgeDelay, elapsed/2) {
 			attempt.peer.recordLoss(lateLossScore)
 		}
 	}
@@ -162,11 +164,14 @@ func (h *hedger) recordTimeout(elapsed time.Duration) {
 
 func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (isStarted bool) {
 	latest, isOverdue := h.attempts[len(h.attempts)-1], elapsed >= h.hedgeAt
+	runningTime := h.pool.discountStalls(elapsed)
 	if isOverdue {
+		waited := elapsed - latest.startedAt
+		isOverdue = h.isHedgeAdmitted || h.pool.discountStalls(waited) >= min(waited, latest.hedgeDelay)
 		// An attempt that is denied now is considered again with a bounded backoff.
 		h.hedgeAt = elapsed + min(elapsed, hedgeDialDelay/2) + max(h.options.HedgeDelay, time.Millisecond)
-		if latest.isOpen {
-			latest.peer.recordOverdueRead(elapsed)
+		if latest.isOpen && isOverdue {
+			latest.peer.recordOverdueRead(runningTime)
 		}
 	}
 	if h.isRefused || h.replyCount >= h.options.MaxReplies || latest.mayReply() && !isOverdue {
@@ -178,11 +183,11 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	next := h.selectPeer(isRetry, func(peer *Peer) bool {
 		switch {
 		case h.isShed:
-			return peer.hasSpareCapacity(now)
+			return peer.acceptsShedRead(now)
 		case isRetry || mayFailOver:
 			return true
 		}
-		return h.options.acceptsHedge(peer, h.peer, elapsed, now)
+		return h.options.acceptsHedge(peer, h.peer, runningTime, now)
 	})
 	if next == nil {
 		return false
@@ -217,6 +222,8 @@ func (o *ReadOptions) acceptsHedge(peer, first *Peer, elapsed time.Duration, now
 		return !o.isRemote(peer) || peer.confirmState(now)
 	case !o.isRemote(peer):
 		return first.isConnected() || elapsed >= hedgeDialDelay
+	case peer.pool.discountStalls(hedgeDialDelay) < hedgeDialDelay/2:
+		// The reads of this process are late on every node, and handshakes would make them later still.
 	case elapsed >= maxSilence || elapsed >= hedgeDialDelay && first.isConnected():
 		peer.requestConnection()
 	}
@@ -286,8 +293,9 @@ func (h *hedger) startAttempt(ctx context.Context, peer *Peer, isRetry bool) {
 			outcomes <- result
 		}
 	}(outcome{attemptIndex: len(h.attempts)}, h.laterOutcomes)
-	h.attempts = append(h.attempts, attempt{peer: peer, itemIndexes: itemIndexes, isOpen: true})
-	h.hedgeAt = elapsed + h.options.HedgeDelay + peer.estimateMaxLatency()
+	started := attempt{peer: peer, itemIndexes: itemIndexes, isOpen: true, startedAt: elapsed}
+	started.hedgeDelay = h.options.HedgeDelay + peer.estimateMaxLatency()
+	h.attempts, h.hedgeAt = append(h.attempts, started), elapsed+started.hedgeDelay
 }
 
 // recordOutcome reports whether result ends the read.

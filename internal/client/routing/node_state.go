@@ -115,9 +115,15 @@ func (p *Peer) confirmState(now clock.Time) bool {
 	return remaining > 0
 }
 
-// hasSpareCapacity reports whether the node may get a hedge, or a read that another has shed.
+// hasSpareCapacity reports whether the node may get a hedge.
 func (p *Peer) hasSpareCapacity(now clock.Time) bool {
 	return p.estimateExcess(now) == 0 && !p.isShedding(now) && !p.isWarming(now)
+}
+
+// acceptsShedRead reports whether the node may get a read that another has shed. On a machine that stalls now and then,
+// it has some excess for most of the time.
+func (p *Peer) acceptsShedRead(now clock.Time) bool {
+	return p.estimateExcess(now) < lookup.ExcessSteps/2 && !p.isShedding(now) && !p.isWarming(now)
 }
 
 // divertExcess returns the peer for a read that first would get. Each read draws a number, and goes to the nearest

@@ -18,6 +18,9 @@ import (
 const (
 	// A failed dial is repeated after redialDelay, or after minRedialDelay if a read waits for that.
 	redialDelay, minRedialDelay = 100 * time.Millisecond, 5 * time.Millisecond
+	// While no call needs the node, that grows to 1/redialDivisor of its silence, up to maxRedialDelay.
+	redialDivisor  = 8
+	maxRedialDelay = time.Second
 	// pingTimeout ends a silent connection, whose retransmission timer may have backed off for minutes.
 	pingTimeout = 3 * time.Second
 	// A node is silent once it has sent nothing after a ping for minSilence, plus its expected latency, and has
@@ -44,11 +47,11 @@ type Peer struct {
 
 	pool                           *Pool
 	link                           *watch.Value[link]
-	isDialRequested                atomic.Bool
 	isRunning, isInUse             atomic.Bool
 	isEjected, isEjectedRepeatedly atomic.Bool
 	ejections, overdueSignals      chan struct{}
-	redialRequests                 chan struct{}
+	// redialRequests shorten the wait for the next dial to minRedialDelay, and failedCalls to redialDelay.
+	redialRequests, failedCalls chan struct{}
 	// isCatchingUp says that the node is ejected only because it was silent.
 	isCatchingUp atomic.Bool
 	ranking
@@ -76,6 +79,7 @@ func newPeer(pool *Pool, address string) *Peer {
 	return &Peer{
 		Address: address, pool: pool, link: watch.NewValue(link{}), ejections: make(chan struct{}, 1),
 		overdueSignals: make(chan struct{}, 1), redialRequests: make(chan struct{}, 1),
+		failedCalls: make(chan struct{}, 1),
 	}
 }
 
@@ -151,6 +155,7 @@ func (p *Peer) GetCaller(ctx context.Context) (*wire.Caller, error) {
 				err = net.ErrClosed
 			}
 		}
+		watch.SendSignal(p.failedCalls)
 		return nil, fmt.Errorf("%w: address=%s: %w", wire.ErrNotSent, p.Address, err)
 	}
 }
@@ -200,13 +205,7 @@ func (p *Peer) maintainConnection() {
 			if time.Since(dialedAt) < redialDelay {
 				failed.rejectedAt = dialedAt
 			}
-			if p.link.Store(failed); !watch.Sleep(ctx, minRedialDelay) {
-				return
-			}
-			select {
-			case <-p.redialRequests:
-			case <-time.After(redialDelay - minRedialDelay):
-			case <-ctx.Done():
+			if p.link.Store(failed); !p.waitForNextDial(ctx) {
 				return
 			}
 		}
@@ -218,6 +217,24 @@ func (p *Peer) maintainConnection() {
 	p.silentAt = time.Time{}
 	p.isRunning.Store(false)
 	p.link.Store(link{})
+}
+
+// waitForNextDial reports false if ctx has ended.
+func (p *Peer) waitForNextDial(ctx context.Context) bool {
+	backoffEnded := time.After(min(time.Since(p.silentAt)/redialDivisor, maxRedialDelay))
+	watch.Sleep(ctx, minRedialDelay)
+	select {
+	case <-p.redialRequests:
+	case <-ctx.Done():
+	case <-time.After(redialDelay - minRedialDelay):
+		select {
+		case <-p.redialRequests:
+		case <-p.failedCalls:
+		case <-backoffEnded:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
 }
 
 func (p *Peer) endEjection() {
@@ -244,8 +261,9 @@ func (p *Peer) runConnection(ctx context.Context) error {
 	if p.pool.IsStarting.Load() {
 		timeout = StartDialTimeout
 	}
-	dialCtx, cancel := context.WithTimeout(ctx, timeout)
+	dialCtx, cancel := p.pool.endpoint.Stalls.WithTimeout(ctx, timeout)
 	caller, err := p.pool.endpoint.DialCaller(dialCtx, p.Address, p.pool.service)
+	err = watch.ExplainCancellation(dialCtx, err)
 	cancel()
 	if err != nil {
 		return err
@@ -292,10 +310,10 @@ func (p *Peer) runConnection(ctx context.Context) error {
 
 // sendPing waits for the reply, which measures the round trip.
 func (p *Peer) sendPing(caller *wire.Caller) error {
-	ctx, cancel := context.WithTimeout(p.pool.ctx, pingTimeout)
+	ctx, cancel := p.pool.endpoint.Stalls.WithTimeout(p.pool.ctx, pingTimeout)
 	defer cancel()
 	if _, err := caller.Call(ctx, wire.MethodPing, nil); err != nil {
-		return fmt.Errorf("ping: %w", err)
+		return fmt.Errorf("ping: %w", watch.ExplainCancellation(ctx, err))
 	}
 	return nil
 }
@@ -315,7 +333,8 @@ func (p *Peer) detectSilence(caller *wire.Caller) error {
 			return err
 		case <-time.After(delay):
 		}
-		silence, isOnTime := min(caller.MeasureSilence(), time.Since(pingedAt)), time.Since(startedAt) <= delay+wire.StallDuration
+		silence := p.pool.discountStalls(min(caller.MeasureSilence(), time.Since(pingedAt)))
+		isOnTime := time.Since(startedAt) <= delay+wire.StallDuration
 		if isOnTime && (silence >= timeout && (p.lossScore.Load() > 0 || p.isEjected.Load()) || silence >= timeout+maxSilence) {
 			p.silentAt = pingedAt
 			p.link.Store(link{caller: caller, isSilent: true})

@@ -60,6 +60,11 @@ func (p *Pool) GetPeer(address string) *Peer {
 	return peer
 }
 
+// discountStalls returns the part of the last duration for which a peer can be blamed.
+func (p *Pool) discountStalls(duration time.Duration) time.Duration {
+	return p.endpoint.Stalls.DiscountStalls(duration)
+}
+
 // Close closes every connection and waits for the Pool's goroutines.
 func (p *Pool) Close() {
 	p.mutex.Lock()

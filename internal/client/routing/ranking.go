@@ -169,13 +169,23 @@ func (o *ReadOptions) listRemotePeers() []*Peer { return o.Peers[len(o.Peers)-o.
 func (o *ReadOptions) isRemote(peer *Peer) bool { return slices.Contains(o.listRemotePeers(), peer) }
 
 // replaceEjectedPeer prefers an ejected peer that still replies to one in another region that is not connected yet.
+// The clients of a lost region spread over all others.
 func (o *ReadOptions) replaceEjectedPeer() *Peer {
 	ranked := o.rankPeers(make([]*Peer, 0, 16), 0)
 	if !o.isRemote(ranked[0]) {
 		return ranked[0]
 	}
 	o.requestRemoteConnections()
-	return ranked[max(0, slices.IndexFunc(ranked, func(peer *Peer) bool { return peer.isConnected() && !peer.IsSilent() }))]
+	isUsable := func(peer *Peer) bool { return peer.isConnected() && !peer.IsSilent() }
+	localPeers := o.Peers[:len(o.Peers)-o.RemotePeerCount]
+	if o.RequiresFresh && !slices.ContainsFunc(localPeers, isUsable) {
+		// The nearest region alone would get twice its load, and shed for seconds before its excess had moved.
+		drawn := o.listRemotePeers()[rand.IntN(o.RemotePeerCount)]
+		if isUsable(drawn) && !drawn.IsEjected() {
+			return drawn
+		}
+	}
+	return ranked[max(0, slices.IndexFunc(ranked, isUsable))]
 }
 
 func (p *Peer) computePenalty() int {

@@ -211,15 +211,20 @@ func (r *Read) receiveOutcome(payload []byte, err error) {
 func (r *Read) postponeAlarm() time.Duration {
 	now := r.pool.clock.Now()
 	elapsed := now.Sub(r.sentAt)
-	r.peer.recordOverdueRead(elapsed)
+	ownDelay := elapsed - r.pool.discountStalls(elapsed)
+	isOverdue := ownDelay == 0 || elapsed-ownDelay >= r.request.AlarmDelay
+	if isOverdue {
+		r.peer.recordOverdueRead(elapsed - ownDelay)
+	}
 	if r.isAbandoned.Load() || r.ctx.Err() != nil || elapsed >= r.timeout {
 		return 0
 	}
-	r.isHedgeAdmitted = r.options.hasHedgeTarget(r.peer, elapsed, now) && r.admitAttempt(minHedgeCount)
+	r.isHedgeAdmitted = isOverdue && r.options.hasHedgeTarget(r.peer, elapsed-ownDelay, now) &&
+		r.admitAttempt(minHedgeCount)
 	if r.isHedgeAdmitted || r.peer.IsSilent() {
 		return 0
 	}
-	return min(elapsed, maxCancellationDelay, limitTimeout(r.ctx, r.timeout-elapsed))
+	return min(max(elapsed-ownDelay, r.request.AlarmDelay), maxCancellationDelay, limitTimeout(r.ctx, r.timeout-elapsed))
 }
 
 // admitAttempt reports whether a hedge or a retry may start.
@@ -261,15 +266,15 @@ func (r *Read) AcceptOverload() bool {
 	return true
 }
 
-// handleOverload follows such a refusal from peer, and reports whether to ask another. A node that reports no excess
-// has refused for the read's size or for its own upstream, as the others would.
+// handleOverload follows such a refusal from peer, and reports whether to ask another. A node that reports neither
+// an excess nor shedding has refused for the read's size or for its own upstream, as the others would.
 func (r *Read) handleOverload(peer *Peer) (isRetriable bool) {
 	now := r.pool.clock.Now()
 	excess := peer.estimateExcess(now)
-	if excess == 0 {
+	if excess == 0 && !peer.isShedding(now) {
 		return false
 	}
-	isAvailable := func(other *Peer) bool { return !other.IsEjected() && other.hasSpareCapacity(now) }
+	isAvailable := func(other *Peer) bool { return !other.IsEjected() && other.acceptsShedRead(now) }
 	if slices.ContainsFunc(r.options.Peers, isAvailable) {
 		return true
 	}

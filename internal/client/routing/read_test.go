@@ -65,8 +65,15 @@ func (n *fakeNode) ReadPending(ctx context.Context, batch *lookup.Batch) {
 
 // startNodes returns two nodes and a function that reads one key from them, the first preferred.
 func startNodes(t *testing.T) (first, second *fakeNode, readKey func(floor freshness.CommitIndex) (lookup.Answer, time.Duration)) {
+	return startMonitoredNodes(t, nil)
+}
+
+// startMonitoredNodes is startNodes for a reader whose stalls are recorded.
+func startMonitoredNodes(t *testing.T, stalls *watch.StallMonitor) (
+	first, second *fakeNode, readKey func(floor freshness.CommitIndex) (lookup.Answer, time.Duration),
+) {
 	network := simnet.New()
-	pool := routing.NewPool(&wire.Endpoint{Network: network}, wire.ServiceRead, clock.NewRuntime())
+	pool := routing.NewPool(&wire.Endpoint{Network: network, Stalls: stalls}, wire.ServiceRead, clock.NewRuntime())
 	t.Cleanup(pool.Close)
 	options := &routing.ReadOptions{HedgeDelay: hedgeDelay, Timeout: time.Second, MaxReplies: 2}
 	first, second = &fakeNode{name: "first"}, &fakeNode{name: "second"}
@@ -350,5 +357,58 @@ func TestWarmingPeerGetsNoHedges(t *testing.T) {
 			require.Equal(t, expectedName, string(answer.Value))
 		}
 		require.EqualValues(t, 1, second.readCount.Load())
+	})
+}
+
+func TestStallsOfTheReaderCauseNoHedgeOrEjection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stalls := new(watch.StallMonitor)
+		first, second, readKey := startMonitoredNodes(t, stalls)
+		readKey(0)
+		// The replies are late only because the reader is stalled.
+		first.delay.Store(int64(500 * time.Millisecond))
+		ctx, endStalls := context.WithCancel(t.Context())
+		go func() {
+			for watch.Sleep(ctx, watch.MinStall) {
+				stalls.RecordWakeup(watch.MinStall)
+			}
+		}()
+		for range 5 {
+			answer, _ := readKey(0)
+			require.Equal(t, "first", string(answer.Value))
+		}
+		require.Zero(t, second.readCount.Load())
+		endStalls()
+		answer, _ := readKey(0)
+		require.Equal(t, "second", string(answer.Value))
+	})
+}
+
+// refusingNetwork counts its dials.
+type refusingNetwork struct {
+	wire.Network
+	dialCount atomic.Int64
+}
+
+func (n *refusingNetwork) Dial(context.Context, string) (net.Conn, error) {
+	n.dialCount.Add(1)
+	return nil, net.ErrClosed
+}
+
+func TestRedialsBackOffUnlessACallNeedsThePeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := new(refusingNetwork)
+		pool := routing.NewPool(&wire.Endpoint{Network: network}, wire.ServiceRead, clock.NewRuntime())
+		defer pool.Close()
+		peer := pool.GetPeer("lost:1")
+		peer.FindCaller()
+		time.Sleep(40 * time.Second)
+		require.Less(t, network.dialCount.Swap(0), int64(70))
+		for range 100 {
+			_, err := peer.GetCaller(t.Context())
+			require.ErrorIs(t, err, wire.ErrNotSent)
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.InDelta(t, 10, network.dialCount.Load(), 1)
 	})
 }

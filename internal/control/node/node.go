@@ -89,6 +89,8 @@ type Options struct {
 	ServesProfiles bool
 	// Faults is nil in a node without fault injection.
 	Faults fault.Source
+	// Stalls is nil on virtual time.
+	Stalls *watch.StallMonitor
 
 	// These default to those of the operating system.
 	Clock              clock.Clock
@@ -215,7 +217,7 @@ func newNode(ctx context.Context, options Options, directory *dataDirectory) (*n
 
 func newEnvironment(options Options, self topology.Node) *environment.Environment {
 	endpoint := &wire.Endpoint{Network: options.Network, Self: self, TLSConfig: options.Identity.GetAccess().TLSConfig}
-	endpoint.Logger = options.Logger.With("node", self.Name)
+	endpoint.Logger, endpoint.Stalls = options.Logger.With("node", self.Name), options.Stalls
 	server, guard := wire.NewServer(endpoint), security.NewGuard(options.Identity, options.Metrics)
 	if guard != nil {
 		server.Guard = guard

@@ -20,3 +20,6 @@ func FromContext(ctx context.Context) Clock {
 	}
 	return processClock
 }
+
+// IsReplaced reports whether ctx has a Clock of WithClock.
+func IsReplaced(ctx context.Context) bool { return ctx.Value(contextKey{}) != nil }

@@ -36,10 +36,16 @@ func (d *PauseDetector) recordLateness(now time.Time) {
 
 // DiscountPauses returns how much of the last duration the process has run.
 func (d *PauseDetector) DiscountPauses(duration time.Duration) time.Duration {
-	now, runningDuration := time.Now(), duration
+	now := time.Now()
 	d.recordLateness(now)
-	for _, recorded := range d.pauses {
-		runningDuration -= max(0, min(now.Sub(recorded.startedAt), duration)-now.Sub(recorded.endedAt))
+	return discountPauses(d.pauses, now, duration)
+}
+
+// discountPauses returns how much of the duration before end lies outside pauses.
+func discountPauses(pauses []pause, end time.Time, duration time.Duration) time.Duration {
+	runningDuration := duration
+	for i := len(pauses) - 1; i >= 0 && end.Sub(pauses[i].endedAt) < duration; i-- {
+		runningDuration -= max(0, min(end.Sub(pauses[i].startedAt), duration)-max(0, end.Sub(pauses[i].endedAt)))
 	}
 	return runningDuration
 }

@@ -53,8 +53,9 @@ type Options struct {
 	SamplePeriod       time.Duration
 	// FetchWatermarkAge, if set, is polled for each node of EscalationCounters, to find Interval.FirstWatermarkAt.
 	FetchWatermarkAge func(ctx context.Context, node string) (age time.Duration, isKnown bool)
-	// ReadCPUTime, if set, lets the generator hold requests back while it is saturated. It is for real time.
+	// ReadCPUTime and Stalls, if set, let the generator hold requests back while it is saturated. They are for real time.
 	ReadCPUTime func() time.Duration
+	Stalls      *watch.StallMonitor
 	// Share is this generator's part of a run by several. The catalog and all rates are then those of the whole run.
 	Share Share
 	// KeepsHistograms fills the histograms of each Series, which IntervalSum needs.

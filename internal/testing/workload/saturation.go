@@ -17,6 +17,9 @@ const (
 	// It also lacks processor time beyond these two, as when other processes have its processors.
 	maxDispatchDelay = 5 * time.Millisecond
 	maxRunnableCount = 256
+	// Beyond maxRunQueueDelay a stream keeps only maxStartingCount requests in flight. The workers that it wakes
+	// precede the readers of replies in the run queue, and would starve them.
+	maxRunQueueDelay = 50 * time.Millisecond
 )
 
 // ReadCPUTime returns the processor time that this process has used.
@@ -30,6 +33,7 @@ func (d *Driver) watchSaturation(ctx context.Context) {
 	defer d.isSaturated.Store(false)
 	for d.options.ReadCPUTime != nil && ctx.Err() == nil {
 		start, startCPUTime := time.Now(), d.options.ReadCPUTime()
+		d.options.Stalls.StartProbe()
 		watch.Sleep(ctx, cpuSamplePeriod)
 		coreCount := float64(d.options.ReadCPUTime()-startCPUTime) / float64(time.Since(start))
 		d.isSaturated.Store(coreCount > maxCPUShare*float64(runtime.GOMAXPROCS(0)))

@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/security"
 )
 
@@ -54,7 +55,7 @@ func FetchWatermarkAge(ctx context.Context, address string) (age time.Duration, 
 	return time.Duration(*status.AgeMilliseconds) * time.Millisecond, true
 }
 
-// Connect sets the Store, EscalationCounters and ReadCPUTime of options. A commitTimeout of zero is the longest.
+// Connect sets the Store, EscalationCounters, ReadCPUTime and Stalls of options. A commitTimeout of zero is the longest.
 func (t Target) Connect(ctx context.Context, options *Options, commitTimeout time.Duration) (disconnect func(), err error) {
 	regions := slices.Clone(t.Regions)
 	access := security.GetAccess(ctx)
@@ -75,7 +76,7 @@ func (t Target) Connect(ctx context.Context, options *Options, commitTimeout tim
 	store.regionCount = len(regions)
 	client := &http.Client{Transport: access.WrapTransport(&http.Transport{})}
 	options.Store, options.EscalationCounters = store, map[string]Counter{}
-	options.ReadCPUTime = ReadCPUTime
+	options.ReadCPUTime, options.Stalls = ReadCPUTime, watch.ProcessStalls
 	for _, address := range t.SourceAddresses {
 		options.EscalationCounters[address] = NewHTTPCounter(client, address)
 	}

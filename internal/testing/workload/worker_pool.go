@@ -77,6 +77,9 @@ func (p *workerPool) dispatch(next arrival, rate float64) {
 
 // admitsRequest reports whether a request may start beside busyCount others. The caller holds the mutex.
 func (p *workerPool) admitsRequest(busyCount int) bool {
+	if busyCount >= maxStartingCount && p.driver.options.Stalls.IsQueueLongerThan(maxRunQueueDelay) {
+		return false
+	}
 	return busyCount < p.maxWorkerCount && (busyCount < maxSaturatedCount || !p.driver.isSaturated.Load())
 }
 

@@ -37,6 +37,7 @@ func (c *Caller) raiseDueAlarms() {
 		return
 	}
 	now := time.Since(c.origin)
+	c.stalls.RecordWakeup(now - c.nextAlarmAt)
 	if c.isAlarmPostponed = !c.isAlarmPostponed && now-c.nextAlarmAt > StallDuration; c.isAlarmPostponed {
 		c.setAlarmTimerLocked(now + StallDuration)
 	} else if c.nextAlarmAt = c.calls.raiseAlarms(now, true); c.nextAlarmAt != 0 {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
 // ErrNotSent marks the failure of a call that the peer has certainly not received.
@@ -52,6 +53,7 @@ type Caller struct {
 	alarmTimer       *time.Timer
 	nextAlarmAt      time.Duration
 	isAlarmPostponed bool
+	stalls           *watch.StallMonitor
 }
 
 // DialCaller connects to a service that carries calls.
@@ -63,7 +65,7 @@ func (e *Endpoint) DialCaller(ctx context.Context, address string, service Servi
 	if service == ServiceClient && !e.SendsImmediately {
 		conn.pacer = &e.pacer
 	}
-	caller := &Caller{Conn: conn, origin: time.Now()}
+	caller := &Caller{Conn: conn, origin: time.Now(), stalls: e.Stalls}
 	caller.replies = caller.replyArray[:0]
 	caller.calls.slots, caller.calls.freeIndexes = caller.calls.slotArray[:0], caller.calls.freeIndexArray[:0]
 	caller.alarmTimer = time.AfterFunc(math.MaxInt64, caller.raiseDueAlarms)

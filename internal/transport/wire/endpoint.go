@@ -16,6 +16,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/version"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 )
 
@@ -144,6 +145,8 @@ type Endpoint struct {
 	Logger *slog.Logger
 	// SendsImmediately omits the pacer on the connections of ServiceClient.
 	SendsImmediately bool
+	// Stalls, if set, exempts the stalls of this process from the timeouts that blame a peer.
+	Stalls *watch.StallMonitor
 
 	pacer pacer
 
