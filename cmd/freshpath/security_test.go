@@ -43,6 +43,7 @@ func TestSecuredCluster(t *testing.T) {
 	t.Run("RedisCLI", func(t *testing.T) { checkRedisCLI(t, c, shopToken) })
 	t.Run("GoClient", func(t *testing.T) { checkGoClientAccess(t, c, shopToken) })
 	t.Run("HTTP", func(t *testing.T) { checkHTTPAccess(t, c, shopToken, monitorToken) })
+	t.Run("Watches", func(t *testing.T) { checkWatchAccess(t, c) })
 	t.Run("Commands", func(t *testing.T) { checkCommandAccess(t, c, shopToken, monitorToken) })
 	t.Run("NodeServices", func(t *testing.T) { checkNodeServices(t, c, shopToken) })
 	t.Run("Revocation", func(t *testing.T) { checkRevocation(t, c, shopToken) })
