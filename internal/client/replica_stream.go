@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 	"github.com/betterfield/freshpath/internal/rowcache/partition"
 )
@@ -67,7 +69,14 @@ func (s *replicaStream) run() {
 		if r.ctx.Err() != nil {
 			err = errClosed
 		}
-		if s.discardRows(); err != nil {
+		s.discardRows()
+		switch failed, hasTarget := errors.AsType[*rowwatch.TargetError](err); {
+		case hasTarget && errors.Is(err, ErrUnavailable):
+			// The routes lack a table, and no cache has said whether it still exists.
+			watch.Sleep(r.ctx, maxWatchDelay)
+		case hasTarget:
+			r.dropReplicas(s.replicas[failed.Index:][:1], err)
+		case err != nil:
 			r.dropReplicas(s.replicas, err)
 		}
 		s.replicas = slices.DeleteFunc(s.replicas, isDropped)

@@ -83,7 +83,7 @@ func (w *Watcher) ResolveTables(ctx context.Context) error {
 		target := &w.Request.Targets[i]
 		var err error
 		if tables[i], err = w.Router.ResolveTable(ctx, target.Key); err != nil {
-			return err
+			return &rowwatch.TargetError{Index: i, Err: err}
 		}
 		target.DefinitionID = tables[i].DefinitionID
 	}
@@ -109,10 +109,8 @@ func (w *Watcher) ReadUpdate(ctx context.Context) (update rowwatch.Update, err e
 	}
 	w.failureCount, w.last = 0, *update.GetLastWatermark()
 	switch {
-	case w.last.State == lookup.StateInvalid && w.last.Code == lookup.CodeUnauthorized:
-		return rowwatch.Update{}, fmt.Errorf("freshpath: %w", wire.UnauthorizedError(w.last.Reason))
 	case w.last.State == lookup.StateInvalid:
-		return rowwatch.Update{}, fmt.Errorf("%w: %s", ErrInvalid, w.last.Reason)
+		return rowwatch.Update{}, w.convertInvalidStep(&update.Steps[len(update.Steps)-1])
 	case w.last.Code == lookup.CodeOtherDefinition:
 		// Either the client or the cache has earlier settings.
 		w.Close()
@@ -126,6 +124,17 @@ func (w *Watcher) ReadUpdate(ctx context.Context) (update rowwatch.Update, err e
 	}
 	w.planMove()
 	return update, nil
+}
+
+func (w *Watcher) convertInvalidStep(step *rowwatch.Step) error {
+	err := fmt.Errorf("%w: %s", ErrInvalid, step.Watermark.Reason)
+	if step.Watermark.Code == lookup.CodeUnauthorized {
+		err = fmt.Errorf("freshpath: %w", wire.UnauthorizedError(step.Watermark.Reason))
+	}
+	if len(step.Rows) == 1 && step.Rows[0].TargetIndex < len(w.Request.Targets) {
+		return &rowwatch.TargetError{Index: step.Rows[0].TargetIndex, Err: err}
+	}
+	return err
 }
 
 func (w *Watcher) planMove() {

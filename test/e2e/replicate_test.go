@@ -24,10 +24,11 @@ func testReplicas(t *testing.T, c *cluster) {
 			setText(fmt.Sprintf("price:{large}:%d", i), strings.Repeat("1", 400)))
 	}
 	commitOperations(t, writer, append(writes, setText("order:{r}:1", `{"shopper":8,"cents":5}`))...)
-	require.NoError(t, client.Replicate(ctx, []string{"price:{r}:", "card:{r}:", "history:8", "stock:{b}:"}))
+	require.NoError(t, client.Replicate(ctx, []string{"price:{r}:", "card:{r}:", "stock:{b}:"}))
 	require.ErrorContains(t, client.Replicate(ctx, []string{"price:{large}:", "stock:{r}:"}), "ReplicaBytes")
 	require.ErrorIs(t, client.Replicate(ctx, []string{"price:r"}), freshpath.ErrInvalid)
-	require.ErrorIs(t, client.Replicate(ctx, []string{"total:{r}"}), freshpath.ErrInvalid)
+	// An invalid prefix does not take the others of its stream along.
+	require.ErrorIs(t, client.Replicate(ctx, []string{"total:{r}", "total:{a}", "total:{b}", "history:8"}), freshpath.ErrInvalid)
 	require.EqualValues(t, 5, client.GetStatistics().ReplicatedPrefixCount)
 
 	session := client.NewSession()

@@ -28,6 +28,8 @@ const watchConfig = `
 paths:
   prices: {tables: [price, stock, card], budget: 1m, policy: escalate}
   orders: {tables: [order, history, total], budget: 1m, policy: escalate}
+  carts: {tables: [cart], budget: 500ms, policy: refuse}
+  cart_copies: {tables: [cart_copy], budget: 1m, policy: degrade}
   recs: {tables: [rec], budget: 1m, policy: degrade, max_stale: 1h}
 views:
   card:
@@ -35,6 +37,7 @@ views:
     join: {stock: "stock:<id>"}
     key: card:<id>
     select: {price: row, stock: stock}
+  cart_copy: {from: "cart:{<user>}:<id>", key: "cart_copy:{<user>}:<id>"}
   history:
     members: {row: {shopper: number, cents: number}}
     from: order:{<region>}:<id>
@@ -284,6 +287,24 @@ func TestWatches(t *testing.T) {
 	})
 
 	t.Run("replicas", func(t *testing.T) { testReplicas(t, c) })
+
+	t.Run("the prefix of a computed view has the budget of the view", func(t *testing.T) {
+		index := commitOperations(t, session, setText("cart:{a}:1", "1"))
+		open := func(node manifestNode) stateReader {
+			return watchOverHTTP(t, node, "prefix=cart_copy:{a}:", "", map[string]string{})
+		}
+		// That also starts the stream of the other shard.
+		readThrough(open(caches[0]), index)
+		c.injectFault("pause source")
+		defer c.injectFault("resume source")
+		poller.WaitUntil(t, "the input was refused", func() bool {
+			_, err := session.Get(t.Context(), "cart:{a}:1")
+			return err != nil
+		})
+		for _, node := range caches[:2] {
+			require.Len(t, readThrough(open(node), index).rows, 1)
+		}
+	})
 
 	t.Run("the client moves from a paused cache, and detects silence by itself", func(t *testing.T) {
 		budget := freshpath.WithBudget(time.Second)

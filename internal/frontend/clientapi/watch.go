@@ -130,5 +130,9 @@ func (t *watchTable) replyWithFailure(poll receivedPoll, err error) {
 	case code != service.CodeInvalid:
 		invalid.Code = lookup.CodeUnauthorized
 	}
-	t.replyWithUpdate(poll, &rowwatch.Update{Steps: []rowwatch.Step{{Watermark: invalid}}})
+	step := rowwatch.Step{Watermark: invalid}
+	if failed, hasTarget := errors.AsType[*rowwatch.TargetError](err); hasTarget {
+		step.Rows = []rowwatch.Row{{TargetIndex: failed.Index}}
+	}
+	t.replyWithUpdate(poll, &rowwatch.Update{Steps: []rowwatch.Step{step}})
 }

@@ -110,7 +110,7 @@ func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount i
 		header.Settings.Config = fields.GetUint(tagConfigVersion)
 		header.Settings.Credentials = fields.GetUint(tagCredentialsVersion)
 	}
-	if header.Range.IsSet() && (header.IsPinned || header.InputsOf != "") {
+	if header.Range.IsSet() && header.IsPinned {
 		decoder.MarkMalformed()
 	}
 	return header, int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys))

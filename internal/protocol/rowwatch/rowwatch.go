@@ -23,6 +23,16 @@ const (
 // ErrLimit refuses a watch for which a cache has no capacity.
 var ErrLimit = errors.New("max number of watches reached")
 
+// TargetError ends a watch for one of its targets.
+type TargetError struct {
+	Index int
+	Err   error
+}
+
+func (e *TargetError) Error() string { return e.Err.Error() }
+
+func (e *TargetError) Unwrap() error { return e.Err }
+
 // Target is a key or a prefix, as a user states it.
 type Target struct {
 	Key      []byte
@@ -69,6 +79,7 @@ type Step struct {
 	Rows []Row
 	// Watermark has no value. If it is lookup.StateAnswered, the rows so far are the state throughout its validity
 	// interval. Otherwise they wait for a later one: a refusal says why, and lookup.StatePending that rows follow.
+	// lookup.StateInvalid is an error for the Go client. It follows one Row if it is a TargetError.
 	Watermark lookup.Answer
 }
 

@@ -3,6 +3,7 @@ package cache
 import (
 	"fmt"
 
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/rowcache"
@@ -53,7 +54,12 @@ func (r *readState) readPage(item *lookup.Item) (isComplete bool) {
 	if state == nil {
 		return true
 	}
-	if err := state.route.CheckPrefix(item.Key); err != nil {
+	table := state.route.Table
+	if r.batch.InputsOf != "" {
+		// The route is that of the view.
+		table = r.layout.config.FindTable(keyspace.GetTable(item.Key))
+	}
+	if err := table.CheckPrefix(item.Key); err != nil {
 		item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
 		return true
 	}

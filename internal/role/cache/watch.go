@@ -41,6 +41,8 @@ type rowWatch struct {
 	loadRefusal lookup.Answer
 	retryAt     clock.Time
 	retryDelay  time.Duration
+	// failedTargetIndex is that of the last read that had no answer.
+	failedTargetIndex int
 	// minAsOf is the lowest index at which the rows so far can be a state. It never decreases.
 	minAsOf freshness.CommitIndex
 
@@ -186,7 +188,7 @@ func (w *rowWatch) advance(ctx context.Context, dueAt clock.Time) (<-chan struct
 
 func (w *rowWatch) handleRefusal(ctx context.Context, refusal *lookup.Answer, dueAt clock.Time) (<-chan struct{}, error) {
 	if refusal.State == lookup.StateInvalid {
-		return nil, errors.New(refusal.Reason)
+		return nil, &rowwatch.TargetError{Index: w.failedTargetIndex, Err: errors.New(refusal.Reason)}
 	}
 	w.discardState()
 	if w.loadRefusal = *refusal; !w.awaitsLoadSlot {

@@ -132,12 +132,15 @@ func (w *rowWatch) loadNextPart(ctx context.Context) *lookup.Answer {
 		batch.Range.Limit, batch.Range.MaxBytes = maxSmallLoadBytes/rowOverheadBytes/2, maxSmallLoadBytes
 	}
 	batch.AddKey(target.storedKey, l.floor)
-	if !target.route.isComputed {
+	if target.route.isComputed {
+		batch.InputsOf = target.route.Name
+	} else {
 		batch.Items[0].DefinitionID = target.route.definitionID
 	}
 	lookup.Read(ctx, w.cache, batch)
 	answer := &batch.Items[0].Answer
 	if answer.State != lookup.StateAnswered {
+		w.failedTargetIndex = target.index
 		return answer
 	}
 	w.minAsOf = max(w.minAsOf, answer.ValidFrom)
@@ -225,6 +228,7 @@ func (w *rowWatch) readRows(
 			case item.State == lookup.StateInvalid && kind != readTargets:
 				// An input has a key that no row of the view can have.
 			case item.State != lookup.StateAnswered:
+				w.failedTargetIndex = targets[i].index
 				return &item.Answer
 			default:
 				if w.minAsOf = max(w.minAsOf, item.ValidFrom); item.Found || kind != readListedRows {

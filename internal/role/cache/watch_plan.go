@@ -73,7 +73,7 @@ func (c *Cache) planWatch(
 		}
 		if err != nil {
 			p.releaseFeeds()
-			return nil, err
+			return nil, &rowwatch.TargetError{Index: i, Err: err}
 		}
 	}
 	p.limits = p.routes[0].Path.Limits.TightenBudget(request.Budget)
