@@ -1,4 +1,66 @@
 # The wakeups of a lightly loaded node
 
 **Problem.** In the fleet shape, the 16 nodes without clients took 0.7 cores for 300 writes and 1,800 fills a second. A
-member had 1,500 context switches a second for 65 entries.
+follower of the source had 1,500 context switches a second for 65 entries. No function of the product was above 3% of it.
+
+## Roofline
+
+A wakeup costs about 40 µs on these virtual machines, most of it in cache misses, and a packet 15 µs more to send. A follower
+needs two wakeups for each entry (its arrival and its sync) and about 50 a second for watermarks, heartbeats and timers. That
+is 180 a second, or about 15 millicores with its syncs and packets. It had 71, and has 46. It still makes 740 switches:
+the monitor thread has 260, and the simulated delay one for each of its 126 packets.
+
+## Result
+
+RESULT
+
+## Single changes
+
+Runs on one machine differ by 30%, so the time is given against that of the two loaded caches in the same run, before they
+had one thread. The counts are from four cores, at 300 writes a second.
+
+| change | gain |
+| --- | --- |
+| One scheduler thread while the node is light | The nodes other than those caches and their replica: 0.42 to 0.33 and 0.37 times the caches. Switches at the leader's gateway: 1,120 to 530. |
+| The same on caches | 8 to 15% of the caches of the mix, in two pairs, at a read p99 of 5.9 against 5.4 ms and 6.8 against 7.7. |
+| One timerfd for frequent timers, the next change, and idle subscriptions that wake only for watermarks. They were not timed apart. | 0.43 and 0.47 to 0.42. The timerfd also makes the simulated delays exact, so part of this, and of the 1 ms less in commit latency, is the simulation's. |
+| A commit ends the leader's pause, and the next entry carries its index | Raft packets from the leader on virtual time: 284 to 137 a second. |
+| A follower's request for a read index counts as its confirmation | Two messages in place of six, and one round trip less of age in its region. Its time was not measured apart. |
+| The status's rates gather only their own counters | 11% to 5% of an idle cache. |
+| A liveness poll gets four replies | 15 of an idle cache's 105 wakeups a second in a region of 40, by count. |
+| A memtable's chains separate the tables of a slot | A scan's recent rows: 11.5% to 4.1% of a replica, in two different set-ups. |
+
+**One thread.** With an idle second thread, the runtime wakes it for every goroutine that becomes runnable, also for the
+first after a poll. No change to the program's goroutines avoids that. A fixed count of one had lost earlier
+([scheduler-threads.md](scheduler-threads.md)), so the count follows the load: all threads return above half a core (0.8 on a
+cache), after a late timer, and before known long work. A burst that none of these announce runs on one thread for up to 100 ms.
+
+**The pause.** It is a whole fraction of the quorum's round trip, so each entry leaves when an earlier one commits. With a
+follower's sync above an eighth of it the two do not meet, and the timer and the separate message return.
+
+**The read index.** A leader needs a quorum that was in its term after the read began. With three voters, the follower that
+asks and the leader are one. The request carries the follower's term in a field that earlier releases ignore.
+
+## What failed
+
+- **Regional relays that follow their readers' pace** if their upstream is local. It took the gateways of regions without
+  readers from 25 to 14 millicores, but such a gateway lacked the last changes in an outage, and no longer noticed a slow upstream.
+- **A cache's checkpoint on one thread** raised the mean of the seconds' read p99 in the mix from 7 to 16 ms. It now restores the threads.
+- **One timeout for every pause** tied with the commit that it had preceded a round trip earlier, and lost half of the time.
+  The estimate of the round trip also started at zero, and needed 10 s.
+- **Slow polls whenever every candidate lags** delayed the last changes of a failed source. They now also need that none is ahead.
+- **Idle watermarks every 90 ms,** to keep a shard replica below 100 ms. Its age still passed that, and there were a fifth more frames.
+- The guess that time follows the switches. On four busy cores, 35% fewer switches saved 1 to 13%.
+
+## What remains
+
+| item | share | option, not built |
+| --- | --- | --- |
+| The Raft log's write and sync, with the monitor thread | 20 to 27% of a member | Direct I/O. An asynchronous sync would only move the time to the kernel's threads. |
+| Frames of commits: 250 a second into the gateway, 200 out | 25 millicores | Timing them for the leader's next entry would save a third, by estimate. |
+| Comparisons of histories, in JSON | 7% of a member | A binary form |
+| One frame for each view and cache | 62% of an idle builder with 20 caches | One connection for all views |
+| A cache's partition file | 4.5% of a cache at 30,000 writes/s | At that rate it is useful for 4 s of its 10. |
+| Entries without a pause in one region | Syncs, system calls and the scheduler are 42% of a member at 100,000 transactions/s | A pause that follows the rate |
+
+The mix is flat: a replica spends 22% on fills, 16% on partitions, 13% applying and 10% flushing, and a member 26% applying.
