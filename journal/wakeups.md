@@ -12,7 +12,22 @@ the monitor thread has 260, and the simulated delay one for each of its 126 pack
 
 ## Result
 
-RESULT
+Commit a775a344, which also has changes to the caches' reads, alternated with cd0fa5f on 32 cores that ran nothing else. One run of
+cd0fa5f each; its idle run waited 185 s for the host.
+
+| | cd0fa5f | a775a344 | target |
+| --- | --- | --- | --- |
+| Fleet shape: millicores of the 16 nodes without clients | 1,310 | 423 | 350, missed |
+| Fleet shape: requests/s per core | 6,120 | 15,288 | 3 times, missed |
+| The mix: requests/s per core | 16,328 | 24,017, 24,033 | 2.5 times, missed |
+| The mix: read and commit p99, ms | 7.2, 119 | 16.9, 131; 16.2, 131 (see below) | |
+| Cores of 416 idle nodes | 9.17 | 4.38, 4.52 | a third, missed |
+| 100,000 transactions/s in one region, three members: read p99, ms | 10.1 | 8.5, 7.5 | 10, met |
+| The same: cores | 9.1 | 5.9, 6.2 | |
+| The same in three regions: read p99, ms | not run | 16.7 | 10, missed |
+
+A p99 is the mean of those of each second. The transactions are those of `load --write-rate 100000 --read-rate 10000 --keys 1000000`, whose checkouts add
+10,000 reads a second.
 
 ## Single changes
 
