@@ -10,10 +10,14 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/client"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
 )
+
+// maxStepDelay is how long a state may wait for a slow caller before it is merged with the later ones.
+const maxStepDelay = 100 * time.Millisecond
 
 // Target is what a watch follows: a result of Key or Prefix.
 type Target struct {
@@ -84,8 +88,9 @@ type sessionWatch struct {
 }
 
 type watchReply struct {
-	update rowwatch.Update
-	err    error
+	update     rowwatch.Update
+	err        error
+	receivedAt clock.Time
 }
 
 func (w *sessionWatch) prepareWatcher(ctx context.Context, targets []Target, options []ReadOption) error {
@@ -124,7 +129,7 @@ func (w *sessionWatch) run(ctx context.Context, targets []Target, options []Read
 		defer w.watcher.Close()
 		for range requests {
 			update, err := w.watcher.ReadUpdate(ctx)
-			replies <- watchReply{update, err}
+			replies <- watchReply{update, err, w.session.client.clock.Now()}
 		}
 	}()
 	w.status, w.expiry = freshness.StatusFresh, time.NewTimer(w.session.client.options.ReadTimeout)
@@ -137,7 +142,7 @@ func (w *sessionWatch) run(ctx context.Context, targets []Target, options []Read
 				return nil
 			}
 		case reply := <-replies:
-			if reply.err != nil || !w.applyUpdate(&reply.update) {
+			if reply.err != nil || !w.applyUpdate(&reply.update, reply.receivedAt) {
 				return reply.err
 			}
 			requests <- struct{}{}
@@ -146,7 +151,9 @@ func (w *sessionWatch) run(ctx context.Context, targets []Target, options []Read
 }
 
 // applyUpdate reports whether the iteration continues.
-func (w *sessionWatch) applyUpdate(update *rowwatch.Update) bool {
+func (w *sessionWatch) applyUpdate(update *rowwatch.Update, receivedAt clock.Time) bool {
+	wasBehind := w.watcher.Interval != 0
+	w.watcher.Interval = 0
 	if update.IsReset {
 		w.pending, w.isReset = map[string]Change{}, true
 	}
@@ -160,11 +167,15 @@ func (w *sessionWatch) applyUpdate(update *rowwatch.Update) bool {
 			}
 			w.pending[changed.Key] = changed
 		}
-		status, _ := step.Watermark.Classify(w.session.client.clock.Now(), 0)
+		now := w.session.client.clock.Now()
+		status, _ := step.Watermark.Classify(now, 0)
 		switch isLast := i == len(update.Steps)-1; {
 		case step.Watermark.State == lookup.StateRefused:
 			w.refusal = step.Watermark
-		case status == freshness.StatusFresh || status == freshness.StatusDegraded && isLast:
+		case now.Sub(receivedAt) > maxStepDelay:
+			// The settings or the credential can have changed meanwhile. The next update follows at once.
+			w.watcher.Interval = time.Nanosecond
+		case status == freshness.StatusFresh && !wasBehind || status != freshness.StatusRefused && isLast:
 			w.watermark, w.refusal = step.Watermark, lookup.Answer{}
 			w.raiseFloors()
 			if w.commitPending(); !w.yieldState() {

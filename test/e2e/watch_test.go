@@ -271,6 +271,23 @@ func TestWatches(t *testing.T) {
 		require.Less(t, stateCount, 150)
 	})
 
+	t.Run("a slow caller gets no state that has waited for it", func(t *testing.T) {
+		var last uint64
+		stateCount := 0
+		for state, err := range session.Watch(t.Context(), []freshpath.Target{freshpath.Key("rec:queue")}) {
+			require.NoError(t, err)
+			if last == 0 {
+				for round := range 30 {
+					last = commitOperations(t, session, setText("rec:queue", strconv.Itoa(round)))
+				}
+			} else if stateCount++; state.AsOf >= last {
+				break
+			}
+			time.Sleep(150 * time.Millisecond)
+		}
+		require.Less(t, stateCount, 15)
+	})
+
 	t.Run("invalid requests", func(t *testing.T) {
 		for query, expected := range map[string]string{
 			"": "target_count=0", "key=unknown:1": "unknown", "prefix=price:a": "hash tag", "key=history:7": "order_by",
