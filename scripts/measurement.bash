@@ -81,6 +81,7 @@ report_goodput() {
     NR <= 2 { elapsed = $1 - elapsed; server_ticks = $2 - server_ticks; generator_ticks = $3 - generator_ticks; next }
     $3 == "read:all" && $1 > start + 0.5 && $1 < end + 0.5 {
       seconds += $2; fresh += $4; requests += $4 + $5 + $7; keys += $9; latencies = latencies sprintf(" %.1f", $11)
+      medians = medians sprintf(" %.1f", $10)
     }
     END {
       cores = server_ticks / tick_rate / elapsed
@@ -88,6 +89,7 @@ report_goodput() {
       printf "fresh %.2f%%, cores: servers %.1f, generator %.1f\n", 100 * fresh / requests, cores, generator_cores
       printf "per server core: %d fresh requests/s, %d keys/s\n", fresh / seconds / cores, keys / seconds / cores
       printf "per core, with the generator: %d fresh requests/s\n", fresh / seconds / (cores + generator_cores)
+      printf "p50 of each second, ms:%s\n", medians
       printf "p99 of each second, ms:%s\n", latencies
     }' "$directory/samples" "$directory/timeline.csv"
 }

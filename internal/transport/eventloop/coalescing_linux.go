@@ -87,19 +87,28 @@ func (c *coalescer) setTimer(delay time.Duration) {
 		unix.SYS_TIMERFD_SETTIME, uintptr(c.timerDescriptor), 0, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 }
 
-// runSparseRound follows a sparseEvent.
-func (l *loop) runSparseRound(g *Group, startedAt time.Duration) (now time.Duration) {
+// runSparseRounds follows a sparseEvent. Before the loop waits, it also takes the events that have arrived meanwhile,
+// while the processor's cache is warm. That postpones the next wakeup, and no event waits longer.
+func (l *loop) runSparseRounds(g *Group, now time.Duration) time.Duration {
 	c := &l.coalescer
-	events, mayHaveMore := l.pollEvents(c.descriptor)
-	if now, _ = l.handleEvents(g, events, startedAt, len(events) > 1); len(c.urgentTasks)+len(c.tasks) > 0 {
-		c.urgentTasks, c.tasks = runTasks(c.urgentTasks), runTasks(c.tasks)
-		now = time.Since(origin)
+	for eventCount := 0; eventCount < maxRoundEvents; {
+		events, mayHaveMore := l.pollEvents(c.descriptor)
+		now, _ = l.handleEvents(g, events, now, len(events) > 1)
+		if eventCount += len(events); len(c.urgentTasks)+len(c.tasks) > 0 {
+			c.urgentTasks, c.tasks = runTasks(c.urgentTasks), runTasks(c.tasks)
+			now = time.Since(origin)
+		}
+		switch {
+		case mayHaveMore:
+		case c.interval == 0:
+			return now
+		case len(events) == 0:
+			c.setTimer(c.interval)
+			return now
+		}
 	}
-	if mayHaveMore {
-		c.setTimer(0)
-	} else if c.interval > 0 {
-		c.setTimer(startedAt + c.interval - now)
-	}
+	// The node's other goroutines and sockets come first.
+	c.setTimer(0)
 	return now
 }
 

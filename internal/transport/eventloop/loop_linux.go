@@ -119,7 +119,7 @@ func (l *loop) runRound(g *Group) (mayHaveMore bool) {
 	startedAt := time.Since(origin)
 	now, hasSparseEvent := l.handleEvents(g, events, startedAt, false)
 	if hasSparseEvent {
-		now = l.runSparseRound(g, now)
+		now = l.runSparseRounds(g, now)
 	}
 	l.busyTime.Add(int64(now - startedAt))
 	l.updateInterval(g, now)
