@@ -48,3 +48,55 @@ sockets move to a second epoll instance, which the loop polls on the timer. The 
 their requests arrive in each interval. A saturated loop finds its timer due, and never waits.
 
 The misses of such a round share one fill. It is sent before the replies, so the replica works while they are written.
+
+## The interval
+The finished code, with the [governor of threads](wakeups.md), in one cluster whose setting changed every 4 s. Cells are
+medians of three turns on two machines of that kind.
+
+| `cache.coalescing_delay` | millicores of the loaded caches | of all nodes | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 0 | 989, 1,147 | 1,463, 1,706 | 0.38, 0.41 | 2.0, 2.2 |
+| 0.5 ms | 877, 995 | 1,319, 1,527 | 0.79, 0.83 | 2.1, 2.1 |
+| 0.75 ms | 792 | 1,207 | 1.03 | 2.3 |
+| 1 ms | 722, 906 | 1,149, 1,428 | 1.27, 1.37 | 2.5, 3.0 |
+
+A line through the first machine's rows gives 21 µs a request, plus 78 µs for each context switch. So the loop also takes
+the requests that arrive during a round, until a poll finds none, and only then starts the timer. On the second machine
+that gave 964 millicores against 995, and 3,900 switches against 4,500. The p99 was 2.6 ms against 2.1, but 2.3 in the run
+below. At 1 ms it gained nothing.
+
+| `scripts/measure-fleet-shape` | requests/s per core | cd0fa5f in the same set | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 0.5 ms, one poll for each wakeup | 13,737 | 6,092 | | 2.5 |
+| **0.5 ms** | 14,665 | 5,699 | 0.8 | 2.3 |
+| 0.75 ms | 15,597 | 5,856 | 1.1 | 2.7 |
+
+Each is one run. cd0fa5f had a p50 of 0.6 ms and a p99 of 2.2 to 2.3. Three times its goodput is missed.
+
+## Other workloads
+Two clusters of one region ran side by side on four busy cores, with 200,000 keys and 5,000 requests/s from 200 TLS
+clients. That rate is too low for coalescing. The figure is the time of caches and replica against cd0fa5f, from one run.
+A patched generator made the Zipf and moving stores, and the keys without tags. No cache exceeded `max_memory`.
+
+| memory for 5% | 25% | 100% | Zipf stores | moving hot stores | one huge partition | no hash tags |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.74 | 0.51 | 0.52 | 0.62 | 0.64 | 0.65 | 0.79 |
+
+## Smaller changes
+These ran side by side too, with one cache and 1,000 clients. The figure is the median of six to eight windows.
+
+| change | time of the cache | kept |
+| --- | --- | --- |
+| Prefetch a connection's seven closures with its objects, and load those once | 0.985 | yes |
+| Profile-guided optimization, from 30 s of every role | 1.001 | No. The time is in cache misses, and a build took 7.5 CPU minutes. |
+| Huge pages for the Go heap | 0.985 | no |
+| Huge pages for the partitions too | 0.93 | No. Their regions are sparse, so they would exceed `max_memory`. |
+| A saturated loop polls again before it waits | no gain for `GET` | no |
+
+## What remains
+- The profile of a cache is flat: `send` takes 29%, `recvmsg` 5%, lookups and computed rows 16%, and fills 14%.
+  Dense regions for partitions would allow huge pages.
+- Each wakeup still makes eight system calls besides those of its requests.
+- A saturated `GET` is 72% kernel time, and no function of the product has more than 1.5%. Clock readings take 4%.
+- In the Go client, `send` and `recvmsg` are already a third of the time. A caller that read its own reply would save only
+  the handoff, 3% of the generator, because the poller wakes a second thread either way. It was not built.
