@@ -106,7 +106,7 @@ class StandaloneTest(unittest.TestCase):
             self.redis.hset(self.price, "field", "value")
 
     def test_pages_follow_the_session_and_their_cursor(self) -> None:
-        prefix = f"order:{{{self.id()}}}:"
+        prefix = f"price:{{{self.id()}}}:"
         index = self.session.commit(sets={f"{prefix}{number}": str(number) for number in range(3)})
         first = retry_while_stale(lambda: self.session.get_range(prefix, limit=2, reverse=True))
         self.assertEqual(first.rows, [(f"{prefix}2", b"2", index), (f"{prefix}1", b"1", index)])

@@ -62,7 +62,7 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
 
   await test(`${mode}: pages follow the session and their cursor`, async (context) => {
     const { client, session } = await setUp(context);
-    const prefix = `order:{${context.name}}:`;
+    const prefix = `price:{${context.name}}:`;
     const version = await session.commit({ sets: { [prefix + "a"]: "1", [prefix + "b"]: "2" } });
     const first = await retryWhileStale(() => session.getRange(prefix, { limit: 1, reverse: true }));
     assert.deepEqual(first.rows, [{ key: prefix + "b", value: Buffer.from("2"), version }]);
