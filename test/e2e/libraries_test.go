@@ -47,6 +47,11 @@ func runPackageTests(t *testing.T, c *cluster, options freshpath.Options, variab
 	session := client.NewSession()
 	require.NoError(t, session.RaiseFloor("prices", 1_799_000_000_000_001))
 	variables = append(variables, "PYTHONPATH=src", "PYTHONDONTWRITEBYTECODE=1", "FRESHPATH_TEST_ADDRESS="+options.Addresses[0], "FRESHPATH_TEST_SESSION="+session.EncodeToken())
+	var urls []string
+	for _, cache := range c.listNodes("cache") {
+		urls = append(urls, map[bool]string{false: "http://", true: "https://"}[options.TLSConfig != nil]+cache.HTTPAddress)
+	}
+	variables = append(variables, "FRESHPATH_TEST_URLS="+strings.Join(urls, ","))
 	response := httptest.NewRecorder()
 	client.WrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		require.NoError(t, freshpath.GetSession(request.Context()).RaiseFloor("prices", 300))

@@ -12,8 +12,11 @@ from redis._parsers import BaseParser, Encoder
 
 import freshpath
 from freshpath._connection import Stopwatch
+from freshpath._watch import Watch
+from freshpath._watermarks import ClockReading, date_watermark
 
-VECTORS = json.loads((Path(__file__).parents[2] / "testdata" / "vectors.json").read_text())
+DIRECTORY = Path(__file__).parents[2] / "testdata"
+VECTORS = json.loads((DIRECTORY / "vectors.json").read_text())
 ERRORS = {
     "conflict": freshpath.ConflictError,
     "invalid": freshpath.InvalidError,
@@ -102,6 +105,25 @@ class VectorTest(unittest.TestCase):
                 expected = [(row["key"], row["value"].encode(), int(row["version"])) for row in vector["rows"]]
                 self.assertEqual((page.rows, page.next_cursor), (expected, vector["next_cursor"]))
                 self.assertEqual((page.as_of, session.get_floor("order_status")), (2**53 + 1, 2**53 + 1))
+
+    def test_watermarks(self) -> None:
+        now_ms = 0
+
+        def read_clock(fields: dict[str, Any]) -> ClockReading:
+            since_request = mock.Mock(measure_seconds=lambda: (now_ms - fields["sent_at_ms"]) / 1000)
+            return ClockReading(fields["clock_id"], fields["clock_ms"], since_request)
+
+        for vector in json.loads((DIRECTORY / "watch_vectors.json").read_text())["watermarks"]:
+            with self.subTest(vector["name"]):
+                now_ms, probes = vector["received_at_ms"], [read_clock(vector["probe"])] if "probe" in vector else []
+                watch = Watch(freshpath.HttpOptions(["http://127.0.0.1"]), [], 0, 0.004, lambda _: None)
+                fields = vector["watermark"] | {"as_of": 1}
+                watch._watermark = date_watermark(fields, read_clock(vector["stream"]), probes, 0.004)
+                now_ms, actual = vector["now_ms"], dict[str, Any](status="refused")
+                if isinstance(state := watch.build_item(), freshpath.State):
+                    status = "degraded" if state.is_degraded else "fresh"
+                    actual = {"status": status, "age_ms": state.age_ms, "ttl_ms": state.ttl_ms}
+                self.assertEqual(actual, vector["expected"])
 
     def test_shed_page_is_refused(self) -> None:
         redis_client = create_redis_mock()

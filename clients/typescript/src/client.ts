@@ -2,6 +2,7 @@ import type { Cluster, Redis } from "ioredis";
 
 import { Connection } from "./connection.js";
 import { CookieCodec, type CookieOptions } from "./cookies.js";
+import { checkHttpOptions, type HttpOptions } from "./event-stream.js";
 import { checkClusterId, CookieSession, Session } from "./session.js";
 import { decodeToken } from "./token.js";
 
@@ -9,8 +10,10 @@ import { decodeToken } from "./token.js";
 export class Client {
   readonly #connection: Connection;
 
-  constructor(redis: Redis | Cluster) {
-    this.#connection = new Connection(redis);
+  /** Only watches need http. */
+  constructor(redis: Redis | Cluster, { http }: { http?: HttpOptions } = {}) {
+    if (http) checkHttpOptions(http);
+    this.#connection = new Connection(redis, http);
   }
 
   /** Returns a session that has seen nothing. */

@@ -1,6 +1,7 @@
 import { Command, type Cluster, type Redis } from "ioredis";
 
 import { FreshpathError, InvalidError, UnauthorizedError } from "./errors.js";
+import type { HttpOptions } from "./event-stream.js";
 
 const refreshIntervalMs = 2000;
 // Limits the refreshes that keys of unknown tables cause.
@@ -124,7 +125,10 @@ export class Connection {
   commitSample?: ClockSample;
   commitBytesInFlight = 0;
 
-  constructor(private readonly redis: Redis | Cluster) {}
+  constructor(
+    private readonly redis: Redis | Cluster,
+    readonly http?: HttpOptions,
+  ) {}
 
   /** Returns at least one cache, in random order, but for failedNode, which is last. */
   listNodes(failedNode?: Redis | Cluster): (Redis | Cluster)[] {

@@ -8,6 +8,7 @@ import { exportIndex, findHighestIndex, indexLimit, parseIndex, type CommitIndex
 import { decodePage, type Page } from "./pages.js";
 import { checkAge, findLabels, listShedResults, readAsOf, type ReadReply, type Result } from "./results.js";
 import { encodeToken, type SessionState } from "./token.js";
+import { Watch, type State } from "./watch.js";
 
 // Ends a read that ioredis has lost. It is long enough to leave reconnections to ioredis.
 const readTimeoutMs = 30_000;
@@ -25,6 +26,13 @@ export interface RangeOptions extends Pick<ReadOptions, "budgetMs"> {
   /** The nextCursor of the previous page. */
   cursor?: string | null;
   reverse?: boolean;
+}
+
+export interface WatchOptions extends Pick<ReadOptions, "budgetMs"> {
+  keys?: readonly string[];
+  prefixes?: readonly string[];
+  /** Ends the watch with its reason, also while it waits. */
+  signal?: AbortSignal;
 }
 
 export interface Transaction {
@@ -112,6 +120,25 @@ export class Session {
     const [result] = await this.#callRead("FRANGE", commandArguments, [prefix], budgetMs);
     if (result instanceof StaleError) throw result;
     return decodePage(result);
+  }
+
+  /**
+   * Yields the current rows of keys and prefixes, and then their state after each change and about once a second.
+   * When the last State passes its budget by this process's clock, it yields a degraded one if the policy allows, and
+   * otherwise a StaleError, and goes on. It rejects with InvalidError or UnauthorizedError. Leaving the loop ends it.
+   */
+  async *watch({ keys = [], prefixes = [], budgetMs, signal }: WatchOptions): AsyncGenerator<State | StaleError, void> {
+    const { http } = this.connection;
+    if (!http) throw new InvalidError('a watch needs the option http of the Client, such as { urls: ["http://HOST:7002"] }');
+    const description = await this.#loadDescription([...keys, ...prefixes]);
+    const paths = new Set([...keys, ...prefixes].map((target) => getTable(description, target).path));
+    const query = new URLSearchParams(budgetMs === undefined ? {} : { budget_ms: String(budgetMs) });
+    keys.forEach((key) => query.append("key", key));
+    prefixes.forEach((prefix) => query.append("prefix", prefix));
+    // Any written table can have become an input of a target since the description.
+    const floors = [...this.state.floors].filter(([name]) => paths.has(name) || name === allPaths || name.startsWith(writeFloorPrefix));
+    const watch = new Watch(http, query.toString(), findHighestIndex(floors.map(([, index]) => index)), description.max_drift);
+    yield* watch.iterateItems((asOf) => paths.forEach((path) => this.#raisePathFloor(path, BigInt(asOf), description)), signal);
   }
 
   async #callRead(

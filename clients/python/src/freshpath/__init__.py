@@ -1,5 +1,6 @@
 """Sessions and the last age check for freshpath, over redis-py."""
 
+from ._async import AsyncClient, AsyncCookieSession, AsyncSession
 from ._client import Client
 from ._errors import (
     ConflictError,
@@ -12,16 +13,22 @@ from ._errors import (
     UnauthorizedError,
     UnknownOutcomeError,
 )
+from ._event_stream import HttpOptions
 from ._pages import Page, Row
 from ._results import Result
 from ._session import CookieSession, Session
+from ._watch import State
 
 __all__ = [
+    "AsyncClient",
+    "AsyncCookieSession",
+    "AsyncSession",
     "Client",
     "ConflictError",
     "CookieSession",
     "ForeignSessionError",
     "FreshpathError",
+    "HttpOptions",
     "InvalidError",
     "Page",
     "RefusalCode",
@@ -30,6 +37,7 @@ __all__ = [
     "Row",
     "Session",
     "StaleError",
+    "State",
     "UnauthorizedError",
     "UnknownOutcomeError",
 ]

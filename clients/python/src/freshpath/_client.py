@@ -4,21 +4,43 @@ from collections.abc import Mapping, Sequence
 import redis
 
 from ._arguments import check_type
-from ._connection import Connection
+from ._connection import Connection, Description
 from ._cookies import CookieCodec
 from ._errors import ForeignSessionError, InvalidError
+from ._event_stream import HttpOptions
 from ._session import CookieSession, Session
 from ._token import decode_token
+
+
+def check_redis_client(redis_client: object, is_async: bool) -> None:
+    execute_command = getattr(redis_client, "execute_command", None)
+    if execute_command is None or inspect.iscoroutinefunction(execute_command) != is_async:
+        actual = f"{type(redis_client).__module__}.{type(redis_client).__name__}"
+        raise InvalidError(
+            f"redis_client has type={actual}, expected a blocking redis.Redis or redis.RedisCluster for a Client, "
+            "or one of redis.asyncio for an AsyncClient"
+        )
+
+
+def decode_own_token(token: str | None, description: Description) -> dict[str, int]:
+    """Return the floors of token, which must be of the cluster of description."""
+    if not token:
+        return {}
+    check_type("token", token, str)
+    cluster_id, floors = decode_token(token)
+    if cluster_id != description.cluster_id:
+        raise ForeignSessionError(f"cluster_id={cluster_id[:80]!r}, expected {description.cluster_id!r}")
+    return floors
 
 
 class Client:
     """A cluster, reached through redis_client. Threads can share it. The caller closes redis_client."""
 
-    def __init__(self, redis_client: redis.Redis | redis.RedisCluster) -> None:
-        if not hasattr(redis_client, "execute_command") or inspect.iscoroutinefunction(redis_client.execute_command):
-            actual = f"{type(redis_client).__module__}.{type(redis_client).__name__}"
-            raise InvalidError(f"redis_client has type={actual}, expected a blocking redis.Redis or redis.RedisCluster")
+    def __init__(self, redis_client: redis.Redis | redis.RedisCluster, *, http: HttpOptions | None = None) -> None:
+        """Only watches need http."""
+        check_redis_client(redis_client, is_async=False)
         self._connection = Connection(redis_client)
+        self._connection.http = http
 
     def create_session(self) -> Session:
         """Return a session that has seen nothing."""
@@ -26,14 +48,8 @@ class Client:
 
     def resume_session(self, token: str | None) -> Session:
         """Return the session of a token from any client of this cluster, or a new one for no token."""
-        if not token:
-            return self.create_session()
-        check_type("token", token, str)
-        cluster_id, floors = decode_token(token)
         description = self._connection.load_description()
-        if cluster_id != description.cluster_id:
-            raise ForeignSessionError(f"cluster_id={cluster_id[:80]!r}, expected {description.cluster_id!r}")
-        return Session(self._connection, description, floors)
+        return Session(self._connection, description, decode_own_token(token, description))
 
     def resume_cookies(
         self, cookies: Mapping[str, str], *, secrets: Sequence[str], name: str = "freshpath_session"

@@ -1,3 +1,4 @@
+import contextlib
 import contextvars
 import json
 import math
@@ -5,17 +6,20 @@ import random
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent import futures
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 
 import redis
 from redis.client import NEVER_DECODE
 
 from ._errors import InvalidError, UnauthorizedError
 from ._outcome import parse_outcome
+
+if TYPE_CHECKING:
+    from ._event_stream import HttpOptions
 
 REFRESH_INTERVAL_SECONDS = 2.0
 # Limits the refreshes that keys of unknown tables cause.
@@ -27,6 +31,8 @@ REPLY_POLL_SECONDS = 0.05
 MAX_SAMPLE_AGE_SECONDS = 30.0
 
 Value = TypeVar("Value")
+# Sends FCOMMIT with these arguments, and returns the commit index.
+CommitSender = Callable[[list[bytes]], int]
 
 
 @dataclass(frozen=True)
@@ -112,6 +118,17 @@ def translate_error(error: Exception) -> InvalidError | UnauthorizedError | None
     return InvalidError(str(error)) if isinstance(error, UnicodeEncodeError) else None
 
 
+def raise_translated(error: Exception) -> NoReturn:
+    if (refusal := translate_error(error)) is not None:
+        raise refusal from error
+    raise error
+
+
+def list_options(node: Any) -> dict[str, Any]:
+    """Return the options of execute_command."""
+    return {NEVER_DECODE: True} if node is None else {NEVER_DECODE: True, "target_nodes": node}
+
+
 def run_in_background(function: Callable[[], Value]) -> futures.Future[Value]:
     """Let the caller stop waiting, which redis-py does not by default. An executor's thread would delay the exit."""
     result: futures.Future[Value] = futures.Future()
@@ -129,8 +146,10 @@ def run_in_background(function: Callable[[], Value]) -> futures.Future[Value]:
 class Connection:
     """A redis-py client with the cluster's description."""
 
-    def __init__(self, redis_client: redis.Redis | redis.RedisCluster) -> None:
-        self._redis: Any = redis_client
+    def __init__(self, redis_client: Any) -> None:
+        self._redis = redis_client
+        self._is_cluster = isinstance(redis_client, redis.RedisCluster)
+        self.http: HttpOptions | None = None
         self._description: Description | None = None
         self.commit_sample: ClockSample | None = None
         # Behind a load balancer, each connection of the pool can lead to another cache.
@@ -140,9 +159,9 @@ class Connection:
 
     def list_nodes(self, failed_node: Any = None) -> list[Any]:
         """Return the caches in random order, but for failed_node, which is last. None stands for the only one."""
-        if not isinstance(self._redis, redis.RedisCluster):
+        if not self._is_cluster:
             return [None]
-        nodes = self._redis.get_nodes()  # type: ignore[no-untyped-call]
+        nodes = self._redis.get_nodes()
         return sorted(nodes, key=lambda node: (node == failed_node, random.random()))
 
     def encode_arguments(self, arguments: list[str | bytes | int]) -> list[bytes]:
@@ -158,46 +177,51 @@ class Connection:
 
         execute_command could repeat it after a failure, and return a refusal of the repeat.
         """
-        client = self._redis if sample.node is None else self._redis.get_redis_connection(sample.node)
+        with self._open_commit_connection(sample.node, has_ended) as (connection, send_arguments):
+
+            def send_commit(current: ClockSample) -> int:
+                try:
+                    return send_arguments(build_arguments(current))
+                except redis.ResponseError as error:
+                    if stated := parse_clock_sample(sample.node, error):
+                        self._samples_by_connection[connection] = self.commit_sample = stated
+                    raise
+
+            if (own_sample := self._samples_by_connection.get(connection)) is not None and own_sample.is_recent():
+                sample = self.commit_sample = own_sample
+            try:
+                return send_commit(sample)
+            except redis.ResponseError as error:
+                if (stated := parse_clock_sample(sample.node, error)) is None or stated.clock_id == sample.clock_id:
+                    raise
+                return send_commit(stated)
+
+    @contextlib.contextmanager
+    def _open_commit_connection(self, node: Any, has_ended: threading.Event) -> Iterator[tuple[Any, CommitSender]]:
+        client = self._redis if node is None else self._redis.get_redis_connection(node)
         try:
             connection = client.connection_pool.get_connection()
         except redis.RedisError as error:
             raise NotSentError(error) from error
 
-        def send_commit(current: ClockSample) -> int:
-            connection.send_command("FCOMMIT", *build_arguments(current))
+        def send_commit(arguments: list[bytes]) -> int:
+            connection.send_command("FCOMMIT", *arguments)
             while not connection.can_read(REPLY_POLL_SECONDS):
                 if has_ended.is_set():
                     connection.disconnect()
                     raise redis.TimeoutError("the commit has ended before the cache has answered")
-            try:
-                return int(client.parse_response(connection, "FCOMMIT"))
-            except redis.ResponseError as error:
-                if stated := parse_clock_sample(sample.node, error):
-                    self._samples_by_connection[connection] = self.commit_sample = stated
-                raise
+            return int(client.parse_response(connection, "FCOMMIT"))
 
-        if (own_sample := self._samples_by_connection.get(connection)) is not None and own_sample.is_recent():
-            sample = self.commit_sample = own_sample
         try:
-            return send_commit(sample)
-        except redis.ResponseError as error:
-            if (stated := parse_clock_sample(sample.node, error)) is None or stated.clock_id == sample.clock_id:
-                raise
-            return send_commit(stated)
+            yield connection, send_commit
         finally:
             client.connection_pool.release(connection)
 
     def call_command(self, *arguments: str | bytes | int, node: Any = None) -> Any:
-        options: dict[str, Any] = {NEVER_DECODE: True}
-        if node is not None:
-            options["target_nodes"] = node
         try:
-            return self._redis.execute_command(*arguments, **options)
+            return self._redis.execute_command(*arguments, **list_options(node))
         except (redis.RedisError, UnicodeEncodeError) as error:
-            if (refusal := translate_error(error)) is not None:
-                raise refusal from error
-            raise
+            raise_translated(error)
 
     def _fetch_description(self, timeout_seconds: float | None) -> Any:
         """Return the first reply. Each further cache is asked after a failure, or after DESCRIBE_HEDGE_SECONDS."""
@@ -228,13 +252,24 @@ class Connection:
         except (KeyError, ValueError):
             return None
 
-    def load_description(self, keys: Iterable[str] = (), timeout_seconds: float | None = None) -> Description:
-        """Return a recent description, and a newer one if that lacks a table of keys."""
+    def get_last_description(self) -> Description:
+        """There is one as soon as a session exists."""
+        assert self._description is not None
+        return self._description
+
+    def find_description(self, keys: Iterable[str]) -> Description | None:
+        """Return what load_description would, if that needs no call."""
         if (known := self._description) is not None:
             has_tables = all(key.partition(":")[0] in known.tables for key in keys)
             max_age = REFRESH_INTERVAL_SECONDS if has_tables else MIN_REFRESH_INTERVAL_SECONDS
             if time.monotonic() - known.fetched_at < max_age:
                 return known
+        return None
+
+    def load_description(self, keys: Iterable[str] = (), timeout_seconds: float | None = None) -> Description:
+        """Return a recent description, and a newer one if that lacks a table of keys."""
+        if (known := self.find_description(keys)) is not None:
+            return known
         reply = json.loads(self._fetch_description(timeout_seconds))
         if not reply["cluster_id"]:
             raise redis.BusyLoadingError("the cache has not joined its cluster yet")

@@ -1,9 +1,10 @@
-"""The value of FRANGE PACKED."""
+"""The command FRANGE, and its value under PACKED."""
 
 import struct
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from ._arguments import check_type
 from ._results import Result
 
 COUNT_BYTES = 4
@@ -29,6 +30,18 @@ class Page:
     age_ms: int
     ttl_ms: int
     is_degraded: bool
+
+
+def build_range_command(prefix: str, limit: int, cursor: str | None, reverse: bool) -> list[str | bytes | int]:
+    check_type("prefix", prefix, str)
+    check_type("limit", limit, int)
+    command: list[str | bytes | int] = ["FRANGE", prefix, b"LIMIT", b"%d" % limit]
+    if cursor is not None:
+        check_type("cursor", cursor, str)
+        command += (b"CURSOR", cursor)
+    if reverse:
+        command.append(b"REVERSE")
+    return command
 
 
 def decode_page(result: Result) -> Page:

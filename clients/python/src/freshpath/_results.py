@@ -25,6 +25,16 @@ class Result:
     """Past the budget. Only a degrade path gives such an answer."""
 
 
+def build_read_command(keys: list[str], snapshot: bool) -> list[str | bytes | int]:
+    return ["FMGET", len(keys), *keys, b"SNAPSHOT"] if snapshot else ["FMGET", len(keys), *keys]
+
+
+def get_only_result(results: list[Result | StaleError]) -> Result:
+    if isinstance(result := results[0], StaleError):
+        raise result
+    return result
+
+
 def split_reply(reply: list[Any], key_count: int) -> tuple[list[Any], list[tuple[Any, ...]]]:
     """Return the value and the label of each key."""
     if len(reply) != key_count + 1:

@@ -1,71 +1,32 @@
-import math
-import re
-import threading
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Generator, Mapping, Sequence
 from decimal import Decimal
 
-from ._arguments import check_mapping, check_type, list_strings
-from ._commit import Commit
-from ._connection import Connection, Description, Stopwatch, Table
-from ._cookies import CookieCodec
-from ._errors import ConflictError, ForeignSessionError, InvalidError, StaleError
-from ._floors import ALL_PATHS, PATH_WRITE_PREFIX, WRITE_FLOOR_PREFIX, follow_description, raise_floor
-from ._pages import Page, decode_page
-from ._results import AS_OF_INDEX, Result, check_ages, split_reply
-from ._token import encode_token
+from ._arguments import check_type, list_strings
+from ._connection import Stopwatch
+from ._errors import StaleError
+from ._pages import Page, build_range_command, decode_page
+from ._results import Result, build_read_command, get_only_result
+from ._session_base import CookieHolder, SessionBase
+from ._watch import State, iterate_in_thread
 
 
-class Session:
+class Session(SessionBase):
     """One user's view: on each path its reads never go backwards, and they see its own commits.
 
     Get one from a Client. Threads can share it; calls that overlap in time are not ordered.
     """
-
-    def __init__(self, connection: Connection, description: Description, floors: dict[str, int]) -> None:
-        follow_description(floors, description)
-        self._connection = connection
-        self._cluster_id = description.cluster_id
-        self._description = description
-        self._floors = floors
-        self._lock = threading.Lock()
-
-    def encode_token(self) -> str:
-        """Return unsigned text, which Client.resume_session and the other languages' clients accept."""
-        with self._lock:
-            return encode_token(self._cluster_id, self._floors)
-
-    def get_floor(self, path: str) -> int:
-        """Return the lowest as-of that the session accepts on path."""
-        with self._lock:
-            return max(self._floors.get(path, 0), self._floors.get(ALL_PATHS, 0))
 
     def raise_floor(self, path: str, index: int | str | Decimal) -> None:
         """Make later reads reflect a write to the tables of path at index, also in views on other paths.
 
         index is another writer's commit index, or the floor of a SQL commit as the driver returns it.
         """
-        if not re.fullmatch("[0-9]{1,19}", str(index)) or int(index) >= 2**63:
-            raise InvalidError(f"index={index!r:.80} is not an integer from 0 to 2^63 - 1")
-        known_tables = self._load_description([]).tables.values()
-        if not (tables := [table for table in known_tables if table.path == path]):
-            paths = sorted({table.path for table in known_tables})
-            raise InvalidError(f"path={path!r:.80} is unknown, expected one of {paths}")
-        # A cache expands the write floor, because the description may lack a table of the path.
-        affected_paths = {affected for table in tables for affected in table.affected_paths}
-        for name in (*affected_paths, WRITE_FLOOR_PREFIX + PATH_WRITE_PREFIX + path):
-            self._raise_floor(name, int(index))
-
-    def _raise_floor(self, path: str, index: int) -> None:
-        with self._lock:
-            raise_floor(self._floors, path, index)
+        self._raise_path_floor(self._load_description([]), path, index)
 
     def get(self, key: str, *, budget_ms: int | None = None) -> Result:
         """Read key, or raise StaleError. budget_ms can only tighten the path's budget."""
         check_type("key", key, str)
-        (result,) = self._read_keys([key], budget_ms, snapshot=False)
-        if isinstance(result, StaleError):
-            raise result
-        return result
+        return get_only_result(self._call_read(build_read_command([key], False), [key], budget_ms))
 
     def get_many(
         self, keys: Sequence[str], *, budget_ms: int | None = None, snapshot: bool = False
@@ -74,7 +35,8 @@ class Session:
 
         The keys of one table have one as_of. With snapshot, all keys have.
         """
-        return self._read_keys(keys, budget_ms, snapshot) if (keys := list_strings("keys", keys)) else []
+        keys = list_strings("keys", keys)
+        return self._call_read(build_read_command(keys, snapshot), keys, budget_ms) if keys else []
 
     def get_range(
         self,
@@ -90,48 +52,19 @@ class Session:
         prefix must include a whole hash tag, or be the key of a group of a view with order_by.
         cursor is the next_cursor of the previous page.
         """
-        check_type("prefix", prefix, str)
-        check_type("limit", limit, int)
-        command: list[str | bytes | int] = ["FRANGE", prefix, b"LIMIT", b"%d" % limit]
-        if cursor is not None:
-            check_type("cursor", cursor, str)
-            command += (b"CURSOR", cursor)
-        if reverse:
-            command.append(b"REVERSE")
-        (result,) = self._call_read(command, [prefix], budget_ms)
-        if isinstance(result, StaleError):
-            raise result
-        return decode_page(result)
-
-    def _read_keys(self, keys: list[str], budget_ms: int | None, snapshot: bool) -> list[Result | StaleError]:
-        command: list[str | bytes | int] = ["FMGET", len(keys), *keys]
-        if snapshot:
-            command.append(b"SNAPSHOT")
-        return self._call_read(command, keys, budget_ms)
+        command = build_range_command(prefix, limit, cursor, reverse)
+        return decode_page(get_only_result(self._call_read(command, [prefix], budget_ms)))
 
     def _call_read(
         self, command: list[str | bytes | int], keys: list[str], budget_ms: int | None
     ) -> list[Result | StaleError]:
-        if budget_ms is not None and not str(budget_ms).isdigit():
-            check_type("budget_ms", budget_ms, int)
         description = self._description
         if (paths := self._connection.find_paths(description, keys)) is None:
             description = self._load_description(keys)
             paths = [description.get_table(key).path for key in keys]
-        options: list[str | bytes | int] = [b"PACKED"] if budget_ms is None else [b"PACKED", b"BUDGET", budget_ms]
-        as_ofs = dict.fromkeys(paths, 0)
-        options += self._list_floor_options(description, as_ofs)
-        stopwatch = Stopwatch()
-        values, labels = split_reply(self._connection.call_command(*command, *options), len(keys))
-        for path, label in zip(paths, labels, strict=True):
-            if label[AS_OF_INDEX] > as_ofs[path]:
-                as_ofs[path] = label[AS_OF_INDEX]
-        with self._lock:
-            for path, as_of in as_ofs.items():
-                raise_floor(self._floors, path, as_of)
-        self._cover_moved_tables(description, max(as_ofs.values()))
-        elapsed_ms = math.ceil(1000 * stopwatch.measure_seconds() / (1 - description.max_drift))
-        return check_ages(keys, values, labels, elapsed_ms)
+        options, stopwatch = self._list_read_options(description, paths, budget_ms), Stopwatch()
+        reply = self._connection.call_command(*command, *options)
+        return self._finish_read(description, keys, paths, reply, stopwatch)
 
     def commit(
         self,
@@ -146,77 +79,19 @@ class Session:
         Each key of if_versions must have that version, or be absent for 0. Retries share one request_id.
         Whatever it raises, the transaction cannot be ordered after a commit that starts afterwards.
         """
-        sets, deletes, if_versions = sets or {}, list_strings("deletes", deletes), if_versions or {}
-        check_mapping("sets", sets, "bytes or str")
-        check_mapping("if_versions", if_versions, "int")
-        check_type("request_id", request_id or "", str)
-        operations: list[str | bytes | int] = []
-        for key, version in if_versions.items():
-            operations += ["IFVERSION", key, version]
-        for key, value in sets.items():
-            operations += ["SET", key, value]
-        for key in deletes:
-            operations += ["DEL", key]
-        commit = Commit(self._connection, request_id)
-        with commit.guard_outcome():
-            description = self._load_description([*sets, *deletes, *if_versions], commit.measure_remaining_seconds())
-            written_tables = [description.get_table(key) for key in [*sets, *deletes]]
-            guarded_tables = [description.get_table(key) for key in if_versions]
-            try:
-                index = commit.send_operations(description, operations)
-            except ConflictError as conflict:
-                self._raise_floors(guarded_tables, conflict.as_of)
-                self._cover_moved_tables(description, conflict.as_of)
-                raise
-        self._raise_floors(written_tables, index)
-        self._cover_moved_tables(description, index)
-        return index
+        return self._commit(sets, deletes, if_versions, request_id)
 
-    def _cover_moved_tables(self, resolved_with: Description, index: int) -> None:
-        """Follow a raise of paths from resolved_with, because another call may have followed a later description."""
-        if self._description.paths_version != resolved_with.paths_version:
-            self._raise_floor(ALL_PATHS, index)
+    def watch(
+        self, *, keys: Sequence[str] = (), prefixes: Sequence[str] = (), budget_ms: int | None = None
+    ) -> Generator[State | StaleError, None, None]:
+        """Yield the current rows of keys and prefixes, and then their state after each change and about once a second.
 
-    def _raise_floors(self, tables: list[Table], index: int) -> None:
-        for path in {path for table in tables for path in (*table.affected_paths, WRITE_FLOOR_PREFIX + table.name)}:
-            self._raise_floor(path, index)
-
-    def _list_floor_options(self, description: Description, paths: Iterable[str]) -> list[str | bytes | int]:
-        options: list[str | bytes | int] = [b"PATHS", b"%d" % description.paths_version]
-        floors, lowest_floor = self._floors, 2**63
-        with self._lock:
-            common_floor = floors.get(ALL_PATHS, 0)
-            for path in paths:
-                floor = max(floors.get(path, 0), common_floor)
-                lowest_floor = min(lowest_floor, floor)
-                options += (b"FLOOR", path, b"%d" % floor)
-            # The cache derives floors from these, because a table can have moved or become a view since description.
-            # Every key already has lowest_floor.
-            for name, index in floors.items():
-                if index > lowest_floor and name.startswith(WRITE_FLOOR_PREFIX):
-                    options += (b"WROTE", name.removeprefix(WRITE_FLOOR_PREFIX), b"%d" % index)
-        return options
-
-    def _load_description(self, keys: list[str], timeout_seconds: float | None = None) -> Description:
-        description = self._connection.load_description(keys, timeout_seconds)
-        if description.cluster_id != self._cluster_id:
-            raise ForeignSessionError(f"cluster_id={self._cluster_id!r}, expected {description.cluster_id!r}")
-        with self._lock:
-            follow_description(self._floors, description)
-            self._description = description
-        return description
+        When the last State passes its budget by this process's clock, it yields a degraded one if the policy allows,
+        and otherwise a StaleError, and goes on. It raises InvalidError or UnauthorizedError. Closing it ends the watch.
+        """
+        keys, prefixes = list_strings("keys", keys), list_strings("prefixes", prefixes)
+        return iterate_in_thread(self._create_watch(self._load_description(keys + prefixes), keys, prefixes, budget_ms))
 
 
-class CookieSession(Session):
+class CookieSession(Session, CookieHolder):
     """A Session that the cookies of a browser carry. Get one from Client.resume_cookies."""
-
-    def __init__(self, connection: Connection, description: Description, codec: CookieCodec) -> None:
-        super().__init__(connection, description, codec.decode_floors())
-        self._codec = codec
-
-    def list_cookie_headers(self, *, domain: str | None = None, is_secure: bool = True) -> list[str]:
-        """Return the values of the response's Set-Cookie headers. They cover the reads and commits so far."""
-        attributes = "Path=/; HttpOnly; SameSite=Lax" + (f"; Domain={domain}" if domain else "")
-        with self._lock:
-            follow_description(self._floors, self._description)
-            return self._codec.list_headers(self._description, self._floors, attributes + "; Secure" * is_secure)

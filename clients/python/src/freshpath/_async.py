@@ -1,0 +1,121 @@
+"""The client for asyncio. Each method is as the one of Client or Session with its name."""
+
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from contextlib import aclosing
+from decimal import Decimal
+from functools import partial
+
+import redis.asyncio
+
+from ._arguments import check_type, list_strings
+from ._async_connection import AsyncConnection
+from ._client import check_redis_client, decode_own_token
+from ._connection import Description, Stopwatch
+from ._cookies import CookieCodec
+from ._errors import StaleError
+from ._event_stream import HttpOptions
+from ._pages import Page, build_range_command, decode_page
+from ._results import Result, build_read_command, get_only_result
+from ._session_base import CookieHolder, SessionBase
+from ._watch import State, iterate_on_loop
+
+
+async def load_description(connection: AsyncConnection, keys: Sequence[str] = ()) -> Description:
+    if (description := connection.find_description(keys)) is not None:
+        return description
+    async with connection.description_lock:
+        if (description := connection.find_description(keys)) is not None:
+            return description
+        return await connection.run_blocking(partial(connection.load_description, keys), is_cancelable=True)
+
+
+class AsyncSession(SessionBase):
+    """Get one from an AsyncClient. The tasks of its event loop can share it."""
+
+    _connection: AsyncConnection
+
+    def raise_floor(self, path: str, index: int | str | Decimal) -> None:
+        self._raise_path_floor(self._connection.get_last_description(), path, index)
+
+    async def get(self, key: str, *, budget_ms: int | None = None) -> Result:
+        check_type("key", key, str)
+        return get_only_result(await self._call_read(build_read_command([key], False), [key], budget_ms))
+
+    async def get_many(
+        self, keys: Sequence[str], *, budget_ms: int | None = None, snapshot: bool = False
+    ) -> list[Result | StaleError]:
+        keys = list_strings("keys", keys)
+        return await self._call_read(build_read_command(keys, snapshot), keys, budget_ms) if keys else []
+
+    async def get_range(
+        self,
+        prefix: str,
+        *,
+        limit: int = 100,
+        cursor: str | None = None,
+        reverse: bool = False,
+        budget_ms: int | None = None,
+    ) -> Page:
+        command = build_range_command(prefix, limit, cursor, reverse)
+        return decode_page(get_only_result(await self._call_read(command, [prefix], budget_ms)))
+
+    async def _call_read(
+        self, command: list[str | bytes | int], keys: list[str], budget_ms: int | None
+    ) -> list[Result | StaleError]:
+        description = self._description
+        if (paths := self._connection.find_paths(description, keys)) is None:
+            description = self._follow_description(await load_description(self._connection, keys))
+            paths = [description.get_table(key).path for key in keys]
+        options, stopwatch = self._list_read_options(description, paths, budget_ms), Stopwatch()
+        reply = await self._connection.call_async(*command, *options)
+        return self._finish_read(description, keys, paths, reply, stopwatch)
+
+    async def commit(
+        self,
+        *,
+        sets: Mapping[str, bytes | str] | None = None,
+        deletes: Sequence[str] = (),
+        if_versions: Mapping[str, int] | None = None,
+        request_id: str | None = None,
+    ) -> int:
+        """A cancellation waits for the outcome, so that the transaction cannot overwrite a later commit."""
+        commit = partial(self._commit, sets, deletes, if_versions, request_id)
+        return await self._connection.run_blocking(commit, is_cancelable=False)
+
+    async def watch(
+        self, *, keys: Sequence[str] = (), prefixes: Sequence[str] = (), budget_ms: int | None = None
+    ) -> AsyncGenerator[State | StaleError, None]:
+        """Wrap it in contextlib.aclosing to end the watch as soon as the loop is left."""
+        keys, prefixes = list_strings("keys", keys), list_strings("prefixes", prefixes)
+        description = self._follow_description(await load_description(self._connection, keys + prefixes))
+        async with aclosing(iterate_on_loop(self._create_watch(description, keys, prefixes, budget_ms))) as items:
+            async for item in items:
+                yield item
+
+
+class AsyncCookieSession(AsyncSession, CookieHolder):
+    """An AsyncSession that the cookies of a browser carry."""
+
+
+class AsyncClient:
+    """A cluster, reached through redis_client, which the caller closes. It belongs to one event loop."""
+
+    def __init__(
+        self, redis_client: redis.asyncio.Redis | redis.asyncio.RedisCluster, *, http: HttpOptions | None = None
+    ) -> None:
+        check_redis_client(redis_client, is_async=True)
+        self._connection = AsyncConnection(redis_client)
+        self._connection.http = http
+
+    async def create_session(self) -> AsyncSession:
+        return await self.resume_session(None)
+
+    async def resume_session(self, token: str | None) -> AsyncSession:
+        description = await load_description(self._connection)
+        return AsyncSession(self._connection, description, decode_own_token(token, description))
+
+    async def resume_cookies(
+        self, cookies: Mapping[str, str], *, secrets: Sequence[str], name: str = "freshpath_session"
+    ) -> AsyncCookieSession:
+        description = await load_description(self._connection)
+        return AsyncCookieSession(self._connection, description, CookieCodec(description, cookies, secrets, name))

@@ -1,0 +1,237 @@
+"""Watches. Both clients run this code: the blocking one on an event loop in a thread."""
+
+import asyncio
+import base64
+import contextlib
+import itertools
+import random
+import threading
+import time
+from collections.abc import AsyncGenerator, Callable, Generator, Mapping
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import urlencode
+
+from ._errors import FreshpathError, RefusalCode, StaleError
+from ._event_stream import REPLY_TIMEOUT_SECONDS, EventReader, HttpOptions, convert_failure, send_request
+from ._pages import Row
+from ._watermarks import ClockReading, Watermark, date_watermark
+
+RETRY_DELAY_SECONDS = 0.25
+# A cache sends a watermark after half of the last one's TTL, and at least in each MAX_SILENCE_SECONDS.
+MAX_SILENCE_SECONDS, SILENCE_MARGIN_SECONDS = 1.0, 0.4
+# A stream that is not fresh is left after a time that doubles, so that an outage causes few reloads.
+MIN_STALE_SECONDS, MAX_STALE_SECONDS = 1.0, 30.0
+# The clock is probed after PROBE_BUDGET_COUNT budgets, because drift adds to every age since the last probe.
+PROBE_BUDGET_COUNT, MAX_PROBE_INTERVAL_SECONDS = 10, 10.0
+RETRIED_ERRORS = (OSError, EOFError, ValueError, StaleError, asyncio.LimitOverrunError)
+
+
+@dataclass(frozen=True)
+class State:
+    """All rows of a watch at as_of. The fields from as_of on are as in Result."""
+
+    rows: Mapping[str, Row]
+    """The rows that exist. The watch updates this mapping, so it is valid until the next iteration."""
+    changes: Mapping[str, Row | None]
+    """The differences from the previous State. None stands for a row that no longer exists."""
+    as_of: int
+    age_ms: int
+    ttl_ms: int
+    is_degraded: bool
+
+
+def decode_bytes(fields: dict[str, Any], name: str) -> bytes:
+    encoded = fields.get(f"{name}_base64")
+    return base64.b64decode(encoded) if encoded is not None else str(fields[name]).encode()
+
+
+class Changes(dict[str, Row | None]):
+    replaces_all = False
+
+    def add_changes(self, later: "Changes") -> None:
+        if later.replaces_all:
+            self.clear()
+            self.replaces_all = True
+        self.update(later)
+
+
+class Watch:
+    """The fields before _taken belong to the event loop. wait_for_item passes the others to build_item."""
+
+    def __init__(
+        self,
+        options: HttpOptions,
+        parameters: list[tuple[str, str | int]],
+        floor: int,
+        max_drift: float,
+        raise_floors: Callable[[int], None],
+    ) -> None:
+        self._options, self._max_drift, self._raise_floors = options, max_drift, raise_floors
+        self._query, self._floor = urlencode(parameters, errors="surrogateescape"), floor
+        # _received are the changes up to _latest that the caller has not taken.
+        self._received, self._has_news = Changes(), asyncio.Event()
+        self._latest: Watermark | None = None
+        self._refusal = StaleError("no cache has sent a watermark")
+        self._stale_seconds = MIN_STALE_SECONDS
+        self._follower: asyncio.Task[None] | None = None
+        self._taken = Changes()
+        self._watermark: Watermark | None = None
+        self._rows: dict[str, Row] = {}
+        # The time.monotonic() at which the last item changes without news, or None after a refusal.
+        self._expires_at: float | None = time.monotonic() + REPLY_TIMEOUT_SECONDS
+
+    async def _follow_caches(self) -> None:
+        urls = random.sample(list(self._options.urls), len(self._options.urls))
+        try:
+            for attempt, url in enumerate(itertools.cycle(urls), 1):
+                try:
+                    async with send_request(
+                        self._options, url, f"/v1/watch?{self._query}&after={self._floor}"
+                    ) as reply:
+                        await self._follow_stream(url, *reply)
+                except RETRIED_ERRORS as error:
+                    self._refusal = error if isinstance(error, StaleError) else StaleError(f"url={url}: {error!r}")
+                if attempt % len(urls) == 0:
+                    await asyncio.sleep(RETRY_DELAY_SECONDS)
+        finally:
+            self._has_news.set()
+
+    async def _follow_stream(self, url: str, stream: ClockReading, body: asyncio.StreamReader) -> None:
+        """Return if the stream has not been fresh for too long."""
+        reader, pending, timeout_seconds, stale_since = EventReader(body), Changes(), REPLY_TIMEOUT_SECONDS, None
+        pending.replaces_all, probes = True, list[ClockReading]()
+        prober = asyncio.create_task(self._probe_clock(url, probes))
+        try:
+            while stale_since is None or time.monotonic() - stale_since < self._stale_seconds:
+                for name, fields in await reader.read_events(timeout_seconds):
+                    timeout_seconds = REPLY_TIMEOUT_SECONDS
+                    if name != "watermark":
+                        add_event(pending, name, fields)
+                        continue
+                    is_fresh = self._accept_watermark(fields, pending, stream, probes)
+                    stale_since = None if is_fresh else stale_since or time.monotonic()
+                    silence_seconds = fields["ttl_ms"] / 2000 if is_fresh else MAX_SILENCE_SECONDS
+                    timeout_seconds = min(silence_seconds, MAX_SILENCE_SECONDS) + SILENCE_MARGIN_SECONDS
+            self._stale_seconds = min(2 * self._stale_seconds, MAX_STALE_SECONDS)
+        finally:
+            prober.cancel()
+
+    def _accept_watermark(
+        self, fields: dict[str, Any], pending: Changes, stream: ClockReading, probes: list[ClockReading]
+    ) -> bool:
+        """Return whether it is fresh by this process's clock."""
+        if fields["status"] == "refused":
+            self._refusal = StaleError(fields["reason"], RefusalCode(fields["refusal_code"]))
+            if self._latest is None:
+                self._has_news.set()
+            return False
+        self._latest = date_watermark(fields, stream, probes, self._max_drift)
+        self._floor, self._refusal = self._latest.as_of, StaleError("no later watermark", RefusalCode.BUDGET_EXCEEDED)
+        self._received.add_changes(pending)
+        pending.clear()
+        pending.replaces_all = False
+        self._has_news.set()
+        if is_fresh := self._latest.measure_age_ms() <= self._latest.budget_ms:
+            self._stale_seconds = MIN_STALE_SECONDS
+        return is_fresh
+
+    async def _probe_clock(self, url: str, probes: list[ClockReading]) -> None:
+        interval_seconds = MAX_SILENCE_SECONDS
+        while True:
+            await asyncio.sleep(interval_seconds)
+            # The stream's own failure ends the watch.
+            with contextlib.suppress(FreshpathError, *RETRIED_ERRORS):
+                async with send_request(self._options, url, "/v1/watch/clock") as (reading, _):
+                    probes[:] = [*probes[-3:], reading]
+            budget_ms = self._latest.budget_ms if self._latest else 0
+            interval_seconds = min(PROBE_BUDGET_COUNT * budget_ms / 1000 or 1, MAX_PROBE_INTERVAL_SECONDS)
+
+    async def wait_for_item(self) -> None:
+        """Return when build_item may have another item, or raise the error that ends the watch."""
+        self._follower = self._follower or asyncio.create_task(self._follow_caches())
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(None if self._expires_at is None else self._expires_at - time.monotonic()):
+                await self._has_news.wait()
+        if self._follower.done():
+            self._follower.result()
+        self._has_news.clear()
+        self._taken.add_changes(self._received)
+        self._received, self._watermark = Changes(), self._latest
+
+    async def close(self) -> None:
+        if self._follower is not None:
+            self._follower.cancel()
+            await asyncio.gather(self._follower, return_exceptions=True)
+
+    def build_item(self) -> State | StaleError | None:
+        """Return None in place of a second refusal. The age is checked last."""
+        watermark = self._watermark
+        if watermark is not None and watermark.measure_age_ms() <= max(watermark.budget_ms, watermark.max_stale_ms):
+            changes = self._list_changes()
+            self._raise_floors(watermark.as_of)
+            age_ms = watermark.measure_age_ms()
+            is_fresh = age_ms <= watermark.budget_ms
+            if (remaining_ms := (watermark.budget_ms if is_fresh else watermark.max_stale_ms) - age_ms) >= 0:
+                self._apply_changes(changes)
+                self._expires_at = time.monotonic() + remaining_ms * (1 - self._max_drift) / 1000
+                return State(self._rows, changes, watermark.as_of, age_ms, remaining_ms * is_fresh, not is_fresh)
+        was_refused, self._expires_at = self._expires_at is None, None
+        return (
+            None
+            if was_refused
+            else StaleError(f"the watch has no state in its budget: {self._refusal}", self._refusal.code)
+        )
+
+    def _list_changes(self) -> dict[str, Row | None]:
+        removed = dict.fromkeys(self._rows) if self._taken.replaces_all else {}
+        return {key: row for key, row in (removed | self._taken).items() if row != self._rows.get(key)}
+
+    def _apply_changes(self, changes: dict[str, Row | None]) -> None:
+        self._taken = Changes()
+        for key, row in changes.items():
+            if row is None:
+                del self._rows[key]
+            else:
+                self._rows[key] = row
+
+
+def add_event(pending: Changes, name: str, fields: dict[str, Any]) -> None:
+    if name == "row":
+        key = decode_bytes(fields, "key").decode("utf-8", "surrogateescape")
+        pending[key] = Row(key, decode_bytes(fields, "value"), fields["version"]) if fields["found"] else None
+    elif name == "reset":
+        pending.clear()
+        pending.replaces_all = True
+    elif name == "failure":
+        raise convert_failure(fields)
+
+
+async def iterate_on_loop(watch: Watch) -> AsyncGenerator[State | StaleError, None]:
+    try:
+        while True:
+            await watch.wait_for_item()
+            if (item := watch.build_item()) is not None:
+                yield item
+    finally:
+        await watch.close()
+
+
+def iterate_in_thread(watch: Watch) -> Generator[State | StaleError, None, None]:
+    """The thread keeps reading while the caller is busy, so that no watermark ages in a buffer."""
+    loop = asyncio.new_event_loop()
+
+    def run_loop() -> None:
+        with asyncio.Runner(loop_factory=lambda: loop) as runner:
+            runner.run(is_closed.wait())
+
+    is_closed = asyncio.Event()
+    threading.Thread(target=run_loop, name="freshpath-watch", daemon=True).start()
+    try:
+        while True:
+            asyncio.run_coroutine_threadsafe(watch.wait_for_item(), loop).result()
+            if (item := watch.build_item()) is not None:
+                yield item
+    finally:
+        # The Runner then cancels the tasks of the watch.
+        loop.call_soon_threadsafe(is_closed.set)

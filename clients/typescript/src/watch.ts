@@ -1,0 +1,212 @@
+import type { IncomingMessage } from "node:http";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { waitWithTimeout } from "./connection.js";
+import { InvalidError, StaleError, UnauthorizedError, type RefusalCode } from "./errors.js";
+import { convertFailure, readEvents, replyTimeoutMs, sendRequest, type FailureFields, type HttpOptions } from "./event-stream.js";
+import type { CommitIndex } from "./indexes.js";
+import type { Row } from "./pages.js";
+import { Watermark, type ClockReading, type Label, type WatermarkFields } from "./watermarks.js";
+
+const retryDelayMs = 250;
+// A cache sends a watermark after half of the last one's TTL, and at least in each maxSilenceMs.
+const [maxSilenceMs, silenceMarginMs] = [1000, 400];
+// A stream that is not fresh is left after a time that doubles, so that an outage causes few reloads.
+const [minStaleMs, maxStaleMs] = [1000, 30_000];
+// The clock is probed after probeBudgetCount budgets, because drift adds to every age since the last probe.
+const [probeBudgetCount, maxProbeIntervalMs] = [10, 10_000];
+// A timer takes no longer delay.
+const maxDelayMs = 2 ** 31 - 1;
+
+/** All rows of a watch at asOf. The label is as in Result. */
+export interface State extends Label {
+  /** The rows that exist. The watch updates this map, so it is valid until the next iteration. */
+  rows: ReadonlyMap<string, Row>;
+  /** The differences from the previous State. Null stands for a row that no longer exists. */
+  changes: ReadonlyMap<string, Row | null>;
+  asOf: CommitIndex;
+}
+
+interface RowFields {
+  key: string | null;
+  key_base64?: string;
+  found: boolean;
+  value: string | null;
+  value_base64?: string;
+  version: CommitIndex;
+}
+
+interface RefusalFields {
+  refusal_code: RefusalCode;
+  reason: string;
+}
+
+/** A key that is not UTF-8 is listed in base64, because its string would not be unique. */
+class Changes extends Map<string, Row | null> {
+  replacesAll = false;
+
+  replaceAll(): this {
+    this.clear();
+    this.replacesAll = true;
+    return this;
+  }
+
+  addEvent(name: string, data: unknown): void {
+    if (name === "failure") throw convertFailure(data as FailureFields);
+    if (name === "reset") this.replaceAll();
+    if (name !== "row") return;
+    const fields = data as RowFields;
+    const key = fields.key ?? Buffer.from(fields.key_base64 ?? "", "base64").toString();
+    const value = Buffer.from(fields.value_base64 ?? fields.value ?? "", fields.value_base64 ? "base64" : "utf8");
+    this.set(fields.key ?? fields.key_base64 ?? "", fields.found ? { key, value, version: fields.version } : null);
+  }
+
+  takeChanges(later: Changes): void {
+    if (later.replacesAll) this.replaceAll();
+    later.forEach((row, key) => this.set(key, row));
+    later.clear();
+    later.replacesAll = false;
+  }
+}
+
+function isSameRow(a: Row | null, b: Row | undefined): boolean {
+  return a && b ? a.version === b.version && a.value.equals(b.value) : !a && !b;
+}
+
+/** Reads its stream also while the caller is busy, so that no watermark ages in a buffer. */
+export class Watch {
+  readonly #stopped = new AbortController();
+  readonly #rows = new Map<string, Row>();
+  /** The changes up to #latest that the caller has not seen. */
+  readonly #received = new Changes();
+  #latest?: Watermark;
+  #refusal = new StaleError("no cache has sent a watermark", "unavailable");
+  #staleLimitMs = minStaleMs;
+  #announceNews = (): void => undefined;
+
+  constructor(
+    private readonly options: HttpOptions,
+    private readonly query: string,
+    private floor: bigint | CommitIndex,
+    private readonly maxDrift: number,
+  ) {}
+
+  async *iterateItems(raiseFloors: (asOf: CommitIndex) => void, signal?: AbortSignal): AsyncGenerator<State | StaleError, void> {
+    const stop = (): void => this.#stopped.abort();
+    signal?.throwIfAborted();
+    signal?.addEventListener("abort", stop);
+    let ending: { error?: unknown } | undefined;
+    const end = (error?: unknown): void => {
+      ending = { error };
+      this.#announceNews();
+    };
+    this.#followCaches().then(end, end);
+    let news = this.#expectNews();
+    try {
+      for (let expiresAt = performance.now() + replyTimeoutMs; ; ) {
+        await waitWithTimeout(news, Math.min(expiresAt - performance.now(), maxDelayMs));
+        signal?.throwIfAborted();
+        if (ending) throw ending.error;
+        news = this.#expectNews();
+        const state = this.#buildState(raiseFloors);
+        const wasRefused = expiresAt === Infinity;
+        expiresAt = state ? performance.now() + this.#latest!.computeLifetimeMs(state) * (1 - this.maxDrift) : Infinity;
+        if (state) yield state;
+        else if (!wasRefused) yield new StaleError(`the watch has no state in its budget: ${this.#refusal.message}`, this.#refusal.code);
+      }
+    } finally {
+      signal?.removeEventListener("abort", stop);
+      stop();
+    }
+  }
+
+  #expectNews(): Promise<void> {
+    return new Promise((resolve) => (this.#announceNews = resolve));
+  }
+
+  /** Checks the age after the work that grows with the rows. */
+  #buildState(raiseFloors: (asOf: CommitIndex) => void): State | undefined {
+    if (!this.#latest?.measureLabel()) return undefined;
+    const removed = this.#received.replacesAll ? [...this.#rows.keys()].map((key): [string, null] => [key, null]) : [];
+    const changes = new Map([...new Map([...removed, ...this.#received])].filter(([key, row]) => !isSameRow(row, this.#rows.get(key))));
+    raiseFloors(this.#latest.asOf);
+    const label = this.#latest.measureLabel();
+    if (!label) return undefined;
+    changes.forEach((row, key) => (row ? this.#rows.set(key, row) : this.#rows.delete(key)));
+    this.#received.clear();
+    this.#received.replacesAll = false;
+    return { rows: this.#rows, changes, asOf: this.#latest.asOf, ...label };
+  }
+
+  /** Rejects with the error that ends the watch. */
+  async #followCaches(): Promise<void> {
+    const { urls } = this.options;
+    const { signal } = this.#stopped;
+    for (let attempt = 1, start = Math.floor(Math.random() * urls.length); !signal.aborted; attempt++) {
+      const url = urls[(start + attempt) % urls.length].replace(/\/$/, "");
+      try {
+        await this.#followStream(url, ...(await sendRequest(this.options, `${url}/v1/watch?${this.query}&after=${this.floor}`, signal)));
+      } catch (error) {
+        if (error instanceof InvalidError || error instanceof UnauthorizedError) throw error;
+        this.#refusal = error instanceof StaleError ? error : new StaleError(`url=${url}: ${String(error)}`, "unavailable");
+      }
+      if (attempt % urls.length === 0) await sleep(retryDelayMs, undefined, { signal });
+    }
+  }
+
+  /** Returns if the stream ends, or has not been fresh for too long. */
+  async #followStream(url: string, stream: ClockReading, reply: IncomingMessage): Promise<void> {
+    const [pending, probes, ended] = [new Changes().replaceAll(), [] as ClockReading[], new AbortController()];
+    this.#probeClock(url, probes, ended.signal).catch(() => undefined);
+    let staleSince: number | undefined;
+    try {
+      for await (const events of readEvents(reply)) {
+        let timeoutMs = replyTimeoutMs;
+        for (const [name, data] of events) {
+          timeoutMs = replyTimeoutMs;
+          pending.addEvent(name, data);
+          if (name !== "watermark") continue;
+          const fields = data as WatermarkFields & RefusalFields;
+          const isFresh = this.#acceptWatermark(fields, pending, stream, probes);
+          staleSince = isFresh ? undefined : (staleSince ?? performance.now());
+          timeoutMs = Math.min(isFresh ? fields.ttl_ms / 2 : Infinity, maxSilenceMs) + silenceMarginMs;
+        }
+        if (staleSince !== undefined && performance.now() - staleSince >= this.#staleLimitMs) {
+          this.#staleLimitMs = Math.min(2 * this.#staleLimitMs, maxStaleMs);
+          return;
+        }
+        reply.socket.setTimeout(timeoutMs);
+      }
+    } finally {
+      ended.abort();
+      reply.destroy();
+    }
+  }
+
+  /** Returns whether it is fresh by this process's clock. */
+  #acceptWatermark(fields: WatermarkFields & RefusalFields, pending: Changes, stream: ClockReading, probes: ClockReading[]): boolean {
+    if (fields.status === "refused") {
+      this.#refusal = new StaleError(fields.reason, fields.refusal_code);
+      if (!this.#latest) this.#announceNews();
+      return false;
+    }
+    this.#latest = new Watermark(fields, stream, probes, this.maxDrift);
+    [this.floor, this.#refusal] = [fields.as_of, new StaleError("no later watermark", "budget_exceeded")];
+    this.#received.takeChanges(pending);
+    this.#announceNews();
+    const isFresh = this.#latest.measureLabel()?.isDegraded === false;
+    if (isFresh) this.#staleLimitMs = minStaleMs;
+    return isFresh;
+  }
+
+  /** Rejects once signal is aborted. A failed probe is left to the stream's own timeout. */
+  async #probeClock(url: string, probes: ClockReading[], signal: AbortSignal): Promise<never> {
+    for (let intervalMs = maxSilenceMs; ; ) {
+      await sleep(intervalMs, undefined, { signal });
+      const [reading, reply] = await sendRequest(this.options, `${url}/v1/watch/clock`, signal).catch(() => []);
+      reply?.destroy();
+      if (reading && probes.push(reading) > 4) probes.shift();
+      intervalMs = Math.min(probeBudgetCount * (this.#latest?.budgetMs ?? 0) || maxSilenceMs, maxProbeIntervalMs);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+// TestClientLibraries in test/e2e runs these against a cluster.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { connect, createServer, type AddressInfo, type Socket } from "node:net";
+import { test, type TestContext } from "node:test";
+
+import { Redis } from "ioredis";
+
+import { Client, InvalidError, StaleError, type Session, type State } from "../src/index.js";
+import { Watermark, type ClockReading, type WatermarkFields } from "../src/watermarks.js";
+
+const { FRESHPATH_TEST_ADDRESS: address = "", FRESHPATH_TEST_URLS: urlList = "", FRESHPATH_CA_FILE: caFile, FRESHPATH_TOKEN: token } = process.env;
+const tls = caFile ? { ca: readFileSync(caFile) } : undefined;
+const cacheUrls = urlList.split(",");
+
+interface ClockFields {
+  clock_id: string;
+  clock_ms: number;
+  sent_at_ms: number;
+}
+
+const { watermarks } = JSON.parse(readFileSync(new URL("../../../testdata/watch_vectors.json", import.meta.url), "utf8")) as {
+  watermarks: { name: string; stream: ClockFields; probe?: ClockFields; watermark: WatermarkFields; received_at_ms: number; now_ms: number; expected: unknown }[];
+};
+
+for (const vector of watermarks) {
+  await test(`watermark: ${vector.name}`, () => {
+    let nowMs = vector.received_at_ms;
+    const readClock = (fields: ClockFields): ClockReading => ({ clockId: fields.clock_id, clockMs: fields.clock_ms, measureMs: () => nowMs - fields.sent_at_ms });
+    const watermark = new Watermark(vector.watermark, readClock(vector.stream), vector.probe ? [readClock(vector.probe)] : [], 0.004);
+    nowMs = vector.now_ms;
+    const label = watermark.measureLabel();
+    const status = label?.isDegraded ? "degraded" : "fresh";
+    assert.deepEqual(label ? { status, age_ms: label.ageMs, ttl_ms: label.ttlMs } : { status: "refused" }, vector.expected);
+  });
+}
+
+function createSession(context: TestContext, urls: string[]): Promise<Session> {
+  const redis = new Redis({ host: address.split(":")[0], port: Number(address.split(":")[1]), tls, password: token });
+  context.after(() => redis.disconnect());
+  return new Client(redis, { http: { urls, token, tls } }).createSession();
+}
+
+async function waitForChanges(items: AsyncGenerator<State | StaleError, void>): Promise<State> {
+  for (;;) {
+    const { value } = await items.next();
+    assert.ok(value);
+    if (!(value instanceof StaleError) && value.changes.size > 0) return value;
+  }
+}
+
+await test("a watch follows the session, and ends with its signal", { timeout: 60_000 }, async (context) => {
+  const [session, other] = [await createSession(context, cacheUrls), await createSession(context, cacheUrls)];
+  const [key, value, stopped] = [`price:${context.name} &?`, Buffer.from([0xff]), new AbortController()];
+  const version = await session.commit({ sets: { [key]: value } });
+  const items = session.watch({ keys: [key], signal: stopped.signal });
+  assert.deepEqual([...(await waitForChanges(items)).rows.values()], [{ key, value, version }]);
+  const index = await other.commit({ deletes: [key] });
+  const state = await waitForChanges(items);
+  assert.deepEqual([state.rows.size, [...state.changes]], [0, [[key, null]]]);
+  assert.ok(session.getFloor("prices") >= index);
+  stopped.abort();
+  await assert.rejects(items.next(), { name: "AbortError" });
+  await assert.rejects(session.watch({ prefixes: ["price:"] }).next(), InvalidError);
+});
+
+await test("a watch notices silence and resumes", { timeout: 60_000 }, async (context) => {
+  const cache = new URL(cacheUrls[0]);
+  const upstreams: Socket[] = [];
+  let isForwarding = true;
+  const proxy = createServer((socket) => {
+    const upstream = connect(Number(cache.port), cache.hostname);
+    for (const side of [socket, upstream]) side.on("error", () => undefined);
+    socket.on("close", () => upstream.destroy()).pipe(upstream);
+    if (isForwarding) upstreams.push(upstream.pipe(socket) && upstream);
+  }).listen(0, "127.0.0.1");
+  context.after(() => proxy.close());
+  await once(proxy, "listening");
+  const session = await createSession(context, [`${cache.protocol}//127.0.0.1:${(proxy.address() as AddressInfo).port}`]);
+  const prefix = `price:{${context.name}}:`;
+  const [kept, removed, added] = ["a", "b", "c"].map((name) => prefix + name);
+  await session.commit({ sets: { [kept]: "1", [removed]: "2" } });
+  const items = session.watch({ prefixes: [prefix], budgetMs: 1000 });
+  context.after(() => items.return());
+  assert.equal((await waitForChanges(items)).rows.size, 2);
+  isForwarding = false;
+  upstreams.forEach((upstream) => upstream.unpipe());
+  const version = await session.commit({ sets: { [added]: "3" }, deletes: [removed] });
+  for (let item = (await items.next()).value; !(item instanceof StaleError); item = (await items.next()).value) assert.ok(item && item.asOf < version);
+  isForwarding = true;
+  const state = await waitForChanges(items);
+  assert.deepEqual(Object.fromEntries(state.changes), { [removed]: null, [added]: { key: added, value: Buffer.from("3"), version } });
+  assert.deepEqual([...state.rows.keys()].sort(), [kept, added]);
+});
