@@ -81,9 +81,10 @@ type visit struct {
 func (s *shop) newHandler() http.Handler {
 	routes := http.NewServeMux()
 	for pattern, serve := range map[string]func(*visit) error{
-		"GET /{$}":         func(v *visit) error { return v.showProducts(http.StatusOK, "") },
-		"POST /checkout":   (*visit).checkOut,
-		"GET /orders/{id}": (*visit).showOrder,
+		"GET /{$}":                func(v *visit) error { return v.showProducts(http.StatusOK, "") },
+		"POST /checkout":          (*visit).checkOut,
+		"GET /orders/{id}":        (*visit).showOrder,
+		"GET /orders/{id}/events": (*visit).trackOrder,
 	} {
 		routes.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
 			v := s.startVisit(response, request)

@@ -28,6 +28,7 @@ var formField = regexp.MustCompile(`<input type="\w+" name="(\w+)" value="([^"]*
 type browser struct {
 	t       *testing.T
 	client  *http.Client
+	server  *httptest.Server
 	shopURL string
 	cluster *localcluster.Cluster
 	options freshpath.Options
@@ -57,7 +58,7 @@ func startShop(t *testing.T, executable, configFile, postgresURL string, isSecur
 	t.Cleanup(server.Close)
 	jar, err := cookiejar.New(nil)
 	require.NoError(t, err)
-	b.client, b.shopURL = &http.Client{Jar: jar}, server.URL
+	b.client, b.server, b.shopURL = &http.Client{Jar: jar}, server, server.URL
 	return b
 }
 

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"io"
@@ -11,7 +10,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"regexp"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,57 +18,15 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/testing/testbrowser"
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "the directory in which TestStatusPageInBrowser saves screenshots")
 
-// browserTab is a page in Chromium.
-type browserTab struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-func openBrowser(t *testing.T, target string) browserTab {
-	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath("chromium"), chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	allocator, stopBrowser := chromedp.NewExecAllocator(t.Context(), options...)
-	t.Cleanup(stopBrowser)
-	ctx, closeTab := chromedp.NewContext(allocator)
-	t.Cleanup(closeTab)
-	tab := browserTab{t, ctx}
-	tab.runActions(chromedp.EmulateViewport(1140, 760), chromedp.Navigate(target))
-	return tab
-}
-
-func (b browserTab) runActions(actions ...chromedp.Action[chromedp.Void]) {
-	b.t.Helper()
-	require.NoError(b.t, chromedp.Do(b.ctx, actions...))
-}
-
-func (b browserTab) evaluateScript(expression string) string {
-	b.t.Helper()
-	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+expression+")"))
-	require.NoError(b.t, err)
-	return result
-}
-
-// waitForText matches pattern against the title and the visible text, and returns them.
-func (b browserTab) waitForText(pattern string) (text string) {
-	b.t.Helper()
-	defer func() { b.t.Log(text) }()
-	poller.WaitUntil(b.t, "the page matched "+pattern, func() bool {
-		text = b.evaluateScript(`document.title + "\n" + document.body.innerText`)
-		return regexp.MustCompile(pattern).MatchString(text)
-	})
-	return text
-}
-
-func (b browserTab) saveScreenshot(name string) {
+func saveScreenshot(t *testing.T, tab testbrowser.Tab, name string) {
 	if *screenshotDirectory != "" {
-		image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
-		require.NoError(b.t, err)
-		require.NoError(b.t, os.WriteFile(fmt.Sprintf("%s/%s.png", *screenshotDirectory, name), image, 0o600))
+		require.NoError(t, os.WriteFile(fmt.Sprintf("%s/%s.png", *screenshotDirectory, name), tab.CaptureScreenshot(), 0o600))
 	}
 }
 
@@ -118,56 +74,56 @@ func TestStatusPageInBrowser(t *testing.T) {
 	testcluster.RequireProgram(t, "chromium")
 	c := startCluster(t, t.TempDir(), "--faults", "--regions", "1", "--sources", "1", "--gateways", "2", "--caches", "1")
 	var isDropping atomic.Bool
-	tab := openBrowser(t, "http://"+startLossyProxy(t, c.listNodes("cache")[0].HTTPAddress, &isDropping)+"/")
+	tab := testbrowser.OpenTab(t, "http://"+startLossyProxy(t, c.listNodes("cache")[0].HTTPAddress, &isDropping)+"/")
 	const healthyText = `(?s)^freshpath: healthy\nfreshpath .*leader: source-r1-0.*order_status\s+fresh.*No failure found.*gateway\s+2 of 2`
-	tab.waitForText(healthyText)
+	tab.WaitForText(healthyText)
 
 	// The keyboard reaches the filter, and a refresh keeps the focus, the filter and a selection.
 	waitForRefresh := func() {
 		const getTime = `document.querySelector("time").textContent`
-		previous := tab.evaluateScript(getTime)
-		poller.WaitUntil(t, "the page was refreshed", func() bool { return tab.evaluateScript(getTime) != previous })
+		previous := tab.EvaluateScript(getTime)
+		poller.WaitUntil(t, "the page was refreshed", func() bool { return tab.EvaluateScript(getTime) != previous })
 	}
-	tab.runActions(chromedp.KeyEvent("\tleader"))
+	tab.RunActions(chromedp.KeyEvent("\tleader"))
 	waitForRefresh()
-	require.Equal(t, "filter", tab.evaluateScript(`document.activeElement.id`))
-	require.Regexp(t, `^source-r1-0.*leader\s*$`, tab.evaluateScript(`document.querySelector("#nodes tbody").innerText`))
-	tab.runActions(chromedp.KeyEvent("\b\b\b\b\b\b"))
-	tab.evaluateScript(`getSelection().selectAllChildren(document.querySelector("#nodes td"))`)
+	require.Equal(t, "filter", tab.EvaluateScript(`document.activeElement.id`))
+	require.Regexp(t, `^source-r1-0.*leader\s*$`, tab.EvaluateScript(`document.querySelector("#nodes tbody").innerText`))
+	tab.RunActions(chromedp.KeyEvent("\b\b\b\b\b\b"))
+	tab.EvaluateScript(`getSelection().selectAllChildren(document.querySelector("#nodes td"))`)
 	waitForRefresh()
-	require.Equal(t, "cache-r1-0", tab.evaluateScript(`getSelection()`))
-	tab.evaluateScript(`[getSelection().empty(), document.activeElement.blur()]`)
+	require.Equal(t, "cache-r1-0", tab.EvaluateScript(`getSelection()`))
+	tab.EvaluateScript(`[getSelection().empty(), document.activeElement.blur()]`)
 
 	requireNotLive := func() {
 		t.Helper()
 		startedAt := time.Now()
-		require.NotContains(t, tab.waitForText(`^freshpath: not live\nNot live`), "No failure found")
+		require.NotContains(t, tab.WaitForText(`^freshpath: not live\nNot live`), "No failure found")
 		t.Logf("not live after %v", time.Since(startedAt))
 		require.Less(t, time.Since(startedAt), 15*time.Second)
 	}
 	isDropping.Store(true)
 	requireNotLive()
 	isDropping.Store(false)
-	tab.waitForText(healthyText)
+	tab.WaitForText(healthyText)
 
 	c.injectFault("lag view,replica-r1-0 1m")
-	tab.waitForText(`(?s)^freshpath: lagging replicas.*open_orders\s+refused[^:]*:\d\d:\d\d UTC: stalled view builder.*order_status\s+fresh.*replica-r1-0 \(age`)
-	tab.saveScreenshot("status-page")
+	tab.WaitForText(`(?s)^freshpath: lagging replicas.*open_orders\s+refused[^:]*:\d\d:\d\d UTC: stalled view builder.*order_status\s+fresh.*replica-r1-0 \(age`)
+	saveScreenshot(t, tab, "status-page")
 	c.injectFault("heal")
-	tab.waitForText(healthyText)
+	tab.WaitForText(healthyText)
 
 	c.injectFault("pause cache-r1-0")
 	c.injectFault("pause replica-r1-0")
 	c.injectFault("kill source")
 	requireNotLive()
-	tab.saveScreenshot("not-live")
+	saveScreenshot(t, tab, "not-live")
 	c.injectFault("resume cache-r1-0")
-	tab.waitForText(`(?s)^freshpath: source outage\nfreshpath .*order_status\s+refused.*since .* UTC: source outage.*replica-r1-0 \(unresponsive`)
-	require.Equal(t, "source", tab.evaluateScript(`[...document.querySelector(".bar").children].sort((a, b) => b.offsetWidth - a.offsetWidth)[0].className`))
+	tab.WaitForText(`(?s)^freshpath: source outage\nfreshpath .*order_status\s+refused.*since .* UTC: source outage.*replica-r1-0 \(unresponsive`)
+	require.Equal(t, "source", tab.EvaluateScript(`[...document.querySelector(".bar").children].sort((a, b) => b.offsetWidth - a.offsetWidth)[0].className`))
 
-	tab.runActions(chromedp.EmulateViewport(390, 844))
-	tab.saveScreenshot("narrow")
-	require.Equal(t, "true", tab.evaluateScript(`document.documentElement.scrollWidth <= 390 && document.querySelector(".refused").getBoundingClientRect().bottom < 200`))
+	tab.RunActions(chromedp.EmulateViewport(390, 844))
+	saveScreenshot(t, tab, "narrow")
+	require.Equal(t, "true", tab.EvaluateScript(`document.documentElement.scrollWidth <= 390 && document.querySelector(".refused").getBoundingClientRect().bottom < 200`))
 	c.injectFault("resume replica-r1-0")
 }
 
@@ -184,8 +140,8 @@ func TestStatusPageNamesARefusedCredential(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	tab := openBrowser(t, server.URL)
-	tab.waitForText(`^freshpath: healthy`)
+	tab := testbrowser.OpenTab(t, server.URL)
+	tab.WaitForText(`^freshpath: healthy`)
 	isRevoked.Store(true)
-	tab.waitForText(`Not live: cache-r1-0 refuses this page's credential`)
+	tab.WaitForText(`Not live: cache-r1-0 refuses this page's credential`)
 }
