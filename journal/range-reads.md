@@ -1,10 +1,29 @@
 # Range reads
 
-## The problem
+**Problem.** A cache knew single keys, so an application read a list as one large row, or from a read replica without a bound on its age.
 
-A cache knew single keys, so an application read lists as one large row, or from read replicas without a bound.
+## Decisions
 
-## A page is the value of its prefix
+- **A page is the value of its prefix.** A range read is an ordinary batch whose header has the range. Routing, hedging, forwarding, floors, labels, shedding and the read decision apply
+  unchanged. A second read path would have had to repeat each of their rules. The header has a scope that older nodes reject, so none answers a range as a key.
+- **A partition gets its order at its first range.** That takes 6 bytes a row, and the others take none.
+- **A replica's page is patched from the window,** which has an ordered index for that. Without one, each page would scan the window.
+- **The store orders its unflushed keys in a B-tree** (`tidwall/btree`). Sorting them before the inserts cut the first range over 500,000 such keys from 920 to 510 ms.
+- **Row headers have a fixed width.** With varints, 24 rows took 510 ns to build and 1,140 ns to decode. They take 323 and 400 ns.
+- **A cursor has a digest, not a signature.** It detects a cursor of another prefix, direction, definition or cluster. A forged one gives only rows of a prefix that the caller may read, so a secret would protect nothing.
+- **A range over a view without `order_by` is an error.** Its rows are computed for each key, and a join can drop any number of them, so a page would have no bounded cost.
 
-A range read is an ordinary batch whose header has the range. Routing, hedging, forwarding, delegation, floors,
-labels, shedding and the read decision then apply unchanged.
+## Results
+
+[Performance](../docs/evidence/performance.md#pages) has the comparison with Valkey and PostgreSQL. The worst gap between the interfaces was HTTP, where escaping took 27% of the CPU time. It now checks a word at a time.
+
+A page of 24 rows from a replica took 0.64 ms in a partition of 1,000 rows, and 0.62 ms in one of a million. From a replica that was 300,000 changes behind, the first page took 333 ms, and later ones 0.96 ms.
+
+The simulation's negative control `omitted-page-rows` is caught at seed 5.
+
+## What remains
+
+- Key reads were timed before and after on a busy machine, with differences from -18% to +17%. A cache hit took 157 and 164 ns. That does not establish that they are no slower.
+- A page of a table whose status alters rows, as during `ADD COLUMN`, takes the store's lock.
+- A partition over 32 MiB is never complete in a cache, so each of its pages is a fill.
+- Pipelined `FRANGE` commands with different cursors are separate batches.
