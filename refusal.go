@@ -61,15 +61,15 @@ func (c *Client) admitRead(keys []string) *RefusalError {
 	switch {
 	case !c.openReads.AdmitRead(c.router, keys):
 		return errOpenReads
-	case c.router.IsProcessOverloaded():
-		return errRunQueue
+	case c.openReads.IsStarved(c.router):
+		return errStarved
 	}
 	return nil
 }
 
-var errRunQueue = &RefusalError{
+var errStarved = &RefusalError{
 	Code:   RefusalOverloaded,
-	Reason: fmt.Sprintf("the goroutines of this process wait over %v for a processor", client.MaxRunQueueDelay),
+	Reason: "this process has too little processor time for its open reads",
 }
 
 var errOpenReads = &RefusalError{

@@ -191,7 +191,8 @@ func (r *commitRetrier) run(ctx context.Context, firstPeer *routing.Peer, firstC
 			timer.Reset(retryDelay)
 			retryDelay = min(2*retryDelay, maxCommitRetryDelay)
 		case <-timer.C:
-			if liveCount := r.countLiveAttempts(); liveCount == 0 || liveCount < maxLiveAttempts && time.Since(attemptedAt) >= r.hedgeDelay {
+			liveCount, waited := r.countLiveAttempts(), r.committer.router.endpoint.Stalls.DiscountStalls(time.Since(attemptedAt))
+			if liveCount == 0 || liveCount < maxLiveAttempts && waited >= r.hedgeDelay {
 				r.startAttempt(ctx)
 				attemptedAt = time.Now()
 			}

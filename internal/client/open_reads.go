@@ -1,9 +1,11 @@
 package client
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
@@ -18,9 +20,12 @@ const (
 	overloadDuration   = 100 * time.Millisecond
 	// Both limits are higher by reservedReads for each rank in use that is shed earlier.
 	reservedReads = maxOverloadedReads / 4
-	// MaxRunQueueDelay is a third of the default timeout of a read, which passes its process's run queue about three
-	// times. Beyond it, a read only takes processor time from the others.
-	MaxRunQueueDelay = 800 * time.Millisecond
+	// A process is starved once its goroutines keep waiting maxRunQueueDelay for a processor, and until they have not
+	// waited minRunQueueDelay for starvationDuration. It then keeps starvedReadsPerProcessor open, because each further
+	// one needs a new stack, whose memory and scans cost more than the read.
+	maxRunQueueDelay, minRunQueueDelay = 400 * time.Millisecond, 20 * time.Millisecond
+	starvationDuration                 = time.Second
+	starvedReadsPerProcessor           = 512
 )
 
 // OpenReads limits the concurrent reads of a Client.
@@ -28,6 +33,8 @@ type OpenReads struct {
 	count atomic.Int64
 	// For each rank, these hold the freshness.Moment of the last read above maxOverloadedReads, and of the last refusal.
 	requestedAt, refusedAt [lookup.ShedRankCount]atomic.Uint64
+	// starvedAt is the last freshness.Moment at which the process was starved.
+	starvedAt atomic.Uint64
 }
 
 // AdmitRead must be followed by EndRead, whatever it reports.
@@ -56,9 +63,26 @@ func (o *OpenReads) AdmitRead(router *Router, keys []string) bool {
 	return count <= limit
 }
 
-// IsProcessOverloaded reports whether goroutines keep waiting over MaxRunQueueDelay for a processor.
-func (r *Router) IsProcessOverloaded() bool {
-	return r.endpoint.Stalls.IsQueueLongerThan(MaxRunQueueDelay)
+// IsStarved reports whether the read of the caller's AdmitRead is beyond the processor time of this process.
+func (o *OpenReads) IsStarved(router *Router) bool {
+	count := o.count.Load()
+	if count <= starvedReadsPerProcessor || count <= int64(starvedReadsPerProcessor*runtime.GOMAXPROCS(0)) {
+		return false
+	}
+	return o.updateStarvation(router.clock.Now(), router.endpoint.Stalls.IsQueueLongerThan)
+}
+
+func (o *OpenReads) updateStarvation(now clock.Time, isQueueLongerThan func(time.Duration) bool) (isStarved bool) {
+	limit := maxRunQueueDelay
+	wasStarved := freshness.Moment(o.starvedAt.Load()).ComputeAge(now) < starvationDuration
+	if wasStarved {
+		limit = minRunQueueDelay
+	}
+	if !isQueueLongerThan(limit) {
+		return wasStarved
+	}
+	o.starvedAt.Store(uint64(freshness.NewMoment(now)))
+	return true
 }
 
 // EndRead ends the read of an AdmitRead.

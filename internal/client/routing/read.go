@@ -224,7 +224,7 @@ func (r *Read) postponeAlarm() time.Duration {
 	if r.isHedgeAdmitted || r.peer.IsSilent() {
 		return 0
 	}
-	return min(max(elapsed-ownDelay, r.request.AlarmDelay), maxCancellationDelay, limitTimeout(r.ctx, r.timeout-elapsed))
+	return min(elapsed, maxCancellationDelay, limitTimeout(r.ctx, r.timeout-elapsed))
 }
 
 // admitAttempt reports whether a hedge or a retry may start.

@@ -66,6 +66,8 @@ func List() []Scenario {
 			setup{shape: localcluster.Shape{Sources: 1, Replicas: 1, Caches: 1}, coreCount: 1, clientCount: 100}, runOverloadByPath},
 		{"slow-cache-machine", "the caches of the only region with clients, short of CPU time",
 			setup{shape: withGateways, hasOneClientRegion: true}, runSlowCacheMachine},
+		{"starved-client", "a process of 20 clients gets a third of the CPU time that it needs",
+			setup{shape: localcluster.Shape{Replicas: 1, Caches: 6}, hasOneClientRegion: true}, runStarvedClient},
 		{"client-storm", "1,000 clients of one region start together",
 			setup{shape: localcluster.Shape{Shards: 2, Replicas: 1}, hasOneClientRegion: true, clientCount: 1000}, runClientStorm},
 		{"many-clients", "3,000 clients in one region, idle and then at twice the capacity of pinned nodes",

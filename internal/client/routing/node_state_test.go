@@ -1,0 +1,36 @@
+package routing
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+func TestShedReadIsRetriedUnlessTheOtherNodeIsOverloadedToo(t *testing.T) {
+	overloaded := lookup.NodeState{Excess: lookup.ExcessSteps - 1, IsShedding: true}
+	for name, test := range map[string]struct {
+		refuser, other lookup.NodeState
+		isRetriable    bool
+	}{
+		"the refuser's excess has decayed":  {lookup.NodeState{IsShedding: true}, lookup.NodeState{}, true},
+		"the other has had a stall":         {overloaded, lookup.NodeState{Excess: lookup.ExcessSteps / 8}, true},
+		"the other moves most of its reads": {overloaded, lookup.NodeState{Excess: lookup.ExcessSteps / 2}, false},
+		"the other sheds":                   {overloaded, lookup.NodeState{IsShedding: true}, false},
+		"the refusal is for an upstream":    {lookup.NodeState{}, lookup.NodeState{}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := NewPool(&wire.Endpoint{}, wire.ServiceClient, clock.NewRuntime())
+			defer pool.Close()
+			refuser, other := pool.GetPeer("refuser"), pool.GetPeer("other")
+			refuser.report.Store(&stateReport{NodeState: test.refuser})
+			other.report.Store(&stateReport{NodeState: test.other})
+			read := Read{pool: pool, readState: readState{options: &ReadOptions{Peers: []*Peer{refuser, other}}}}
+			assert.Equal(t, test.isRetriable, read.handleOverload(refuser), name)
+		})
+	}
+}
