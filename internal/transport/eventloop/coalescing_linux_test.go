@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -72,14 +73,17 @@ type echoTask Socket
 
 func (e *echoTask) RunTask() { _, _ = (*Socket)(e).Write([]byte{1}) }
 
-// requestEchoes sends on all peers at once, after which they count as sparse under maxDelay.
+// requestEchoes sends in bursts that exceed a round. The pauses are shorter than rateWindow, so the rate stays high, and
+// four of them together make a peer sparse under maxDelay.
 func requestEchoes(t *testing.T, peers []net.Conn, maxDelay time.Duration) {
-	var requests sync.WaitGroup
-	for _, peer := range peers {
-		requests.Go(func() { requestEcho(t, peer) })
+	for burst := range slices.Chunk(peers, maxRoundEvents+1) {
+		var requests sync.WaitGroup
+		for _, peer := range burst {
+			requests.Go(func() { requestEcho(t, peer) })
+		}
+		requests.Wait()
+		time.Sleep(shortGapIntervals * maxDelay / 4)
 	}
-	requests.Wait()
-	time.Sleep(shortGapIntervals * maxDelay)
 }
 
 func TestEchoWhileCoalescingChanges(t *testing.T) {
@@ -87,12 +91,12 @@ func TestEchoWhileCoalescingChanges(t *testing.T) {
 	var postponedCount atomic.Int32
 	g := &Group{GetMaxDelay: func() time.Duration { return time.Duration(maxDelay.Load()) }}
 	sockets, peers := startEchoPeers(t, g, 5*maxRoundEvents, &postponedCount)
-	for _, delay := range []time.Duration{5 * time.Millisecond, 0, 5 * time.Millisecond} {
+	for _, delay := range []time.Duration{4 * time.Millisecond, 0, 4 * time.Millisecond} {
 		maxDelay.Store(int64(delay))
 		postponedCount.Store(0)
 		require.EventuallyWithT(t, func(c *assert.CollectT) {
 			requestEchoes(t, peers, delay)
-			assert.Equal(c, delay > 0, isCoalesced(sockets[0]))
+			assert.Equal(c, delay > 0, slices.ContainsFunc(sockets, isCoalesced))
 			assert.True(c, delay == 0 || postponedCount.Load() > 0)
 		}, 30*time.Second, time.Millisecond)
 	}
