@@ -100,3 +100,9 @@ These ran side by side too, with one cache and 1,000 clients. The figure is the 
 - A saturated `GET` is 72% kernel time, and no function of the product has more than 1.5%. Clock readings take 4%.
 - In the Go client, `send` and `recvmsg` are already a third of the time. A caller that read its own reply would save only
   the handoff, 3% of the generator, because the poller wakes a second thread either way. It was not built.
+- One client at 60,000 reads/s has a p50 of 1.3 ms and a p99 of 3.1 ms, or 0.34 and 1.1 ms with `SendImmediately`. The
+  [hold](adaptive-batching.md#dropping-the-hold) stays the default.
+- In bursts of 0.6 s from 192 connections on four quiet cores, `GET` served 82,000 requests/s and `MGET` 10 served 70,000.
+  Valkey served 270,000 and 214,000, and memcached 152,000 and 95,000. The cache used only one of the cores, and memcached
+  1.5. The cause is open: on two cores of another machine, a cache used both within 50 ms of such a burst. There it served
+  0.6 to 0.8 times the `GET`s of memcached, and 1.2 to 1.6 times its `MGET`s.
