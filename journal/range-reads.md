@@ -23,7 +23,8 @@ The simulation's negative control `omitted-page-rows` is caught at seed 5.
 
 ## What remains
 
-- Key reads were timed before and after on a busy machine, with differences from -18% to +17%. A cache hit took 157 and 164 ns. That does not establish that they are no slower.
+- Key reads were timed at b4057f35 and e81f786e, alternately, on a busy machine. The median ratio of their times was 0.85 to 1.05 for a cache hit, 1.01 to 1.03 for `GET`, `MGET` and `FMGET`, and 1.12 for `FGET`, whose
+  lowest times differ by 3%. None of these commands allocates. A series in a fixed order gave 1.09 to 1.20, so a quiet machine must settle whether they are slower.
 - A page of a table whose status alters rows, as during `ADD COLUMN`, takes the store's lock.
 - A partition over 32 MiB is never complete in a cache, so each of its pages is a fill.
 - Pipelined `FRANGE` commands with different cursors are separate batches.
