@@ -26,14 +26,14 @@ import (
 )
 
 const (
-	skusPerStore             = 10_000
-	changesPerSegment        = 200
-	benchmarkDiskMemoryBytes = 512 << 20
+	skusPerStore      = 10_000
+	changesPerSegment = 200
 )
 
 var (
 	benchmarkChangeCount = flag.Int("changes", 10_000_000, "number of changes that BenchmarkApply applies")
 	maxResidentBytes     = flag.Int("resident-bytes", defaultMaxResidentBytes, "size at which a benchmark's view moves to disk")
+	diskMemoryBytes      = flag.Int("disk-memory-bytes", 512<<20, "memory of the disk of a benchmark's view")
 )
 
 // rowGenerator returns the key of a row and a new value for it.
@@ -77,7 +77,7 @@ func newBenchmarkViewOf(b *testing.B, configYAML, viewName, directory string) be
 		if tableBytes <= *maxResidentBytes {
 			return 0
 		}
-		return benchmarkDiskMemoryBytes
+		return *diskMemoryBytes
 	}
 	b.Cleanup(d.release)
 	return benchmarkView{dataset: d, persister: &persister{dataset: d, directory: checkpoint.NewDirectory(vfs.Default, directory, viewName), logger: logger}}
@@ -162,7 +162,7 @@ func BenchmarkApply(b *testing.B) {
 
 				v.release()
 				restarted, start := newBenchmarkView(b, workload.viewName, directory), time.Now()
-				restarted.persister.recoverState(b.Context(), benchmarkDiskMemoryBytes)
+				restarted.persister.recoverState(b.Context(), *diskMemoryBytes)
 				b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 				require.Greater(b, restarted.position, freshness.CommitIndex(1))
 				b.ReportMetric(0, "ns/op")

@@ -19,7 +19,9 @@ import (
 const (
 	// maxMemtableBytes bounds the log that a restart reads.
 	maxMemtableBytes = 64 << 20
-	maxSegmentBytes  = 4 << 20
+	// minBlockCacheBytes holds the filters and indexes of about 100 million rows. It gets at most half of the caches.
+	minBlockCacheBytes = 256 << 20
+	maxSegmentBytes    = 4 << 20
 )
 
 // TableID distinguishes the tables of a Disk. It is below every character of a hash tag.
@@ -41,9 +43,13 @@ type Disk struct {
 func OpenDisk(fileSystem vfs.FS, directory string, memoryBytes int, logger *slog.Logger) (*Disk, error) {
 	// Two memtables can each reach twice their size.
 	memtableBytes := min(int64(memoryBytes)/10, maxMemtableBytes)
+	// The block cache must hold the filters and indexes of all tables, or each miss of a row reads hundreds of KiB.
+	cacheBytes := int64(memoryBytes) - 4*memtableBytes
+	blockCacheBytes := max(cacheBytes/8, min(cacheBytes/2, minBlockCacheBytes))
 	store, err := storage.Open(storage.Options{
 		FileSystem: fileSystem, Directory: directory, Logger: logger, MemtableBytes: memtableBytes,
-		CacheBytes: int64(memoryBytes) - 4*memtableBytes, TailBytes: 1, LogRetentionBytes: 4 * memtableBytes,
+		BlockCacheBytes: blockCacheBytes, RowCacheBytes: cacheBytes - blockCacheBytes,
+		TailBytes: 1, LogRetentionBytes: 4 * memtableBytes,
 	})
 	if err != nil {
 		return nil, err
