@@ -173,8 +173,11 @@ func (s *stage) evaluateChunk(keys [][]byte) evaluatedChunk {
 	worker.evaluator.Consumer = s.evaluator.Consumer
 	worker.evaluator.SetRowsImmutable(true)
 	var loader prefetcher
-	byteCount := 0
-	for batch := range slices.Chunk(keys, prefetchLength) {
+	byteCount, batchLength := 0, prefetchLength
+	if s.pipeline.disk != nil {
+		batchLength = diskPrefetchLength
+	}
+	for batch := range slices.Chunk(keys, batchLength) {
 		for _, key := range batch {
 			loader.addFromRow(&s.stageTables, key)
 		}

@@ -13,6 +13,9 @@ import (
 // prefetchLength is how many changes are prefetched together. With many more, the first rows miss again (journal/view-speed.md).
 const prefetchLength = 32
 
+// diskPrefetchLength replaces it where a disk can find neighboring keys in one pass.
+const diskPrefetchLength = 512
+
 // prefetcher loads the stored rows that a batch of changes or reads will look up. It changes no result.
 type prefetcher struct {
 	tiered.Prefetcher

@@ -219,10 +219,16 @@ func (s *stage) applyContributions() {
 	tier := tiered.AllTiers
 	if s.pipeline.isLoading {
 		tier = tiered.MemoryOnly
+	} else if s.pipeline.disk != nil {
+		// The disk finds many keys faster than a few at a time.
+		for i := range s.pending {
+			s.pipeline.prefetcher.AddKey(s.rows, s.pending[i].Key, tiered.AllTiers)
+		}
+		s.pipeline.prefetcher.Flush()
 	}
 	for batch := range slices.Chunk(s.pending, prefetchLength) {
 		for i := range batch {
-			hashes[i] = s.pipeline.prefetcher.AddKey(s.rows, batch[i].Key, tier)
+			hashes[i] = s.pipeline.prefetcher.AddKey(s.rows, batch[i].Key, tiered.MemoryOnly)
 		}
 		s.pipeline.prefetcher.Flush()
 		for i := range batch {
