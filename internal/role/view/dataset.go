@@ -48,7 +48,7 @@ type dataset struct {
 	// decoded is the scratch memory of splitSegment.
 	decoded []change.Change
 	// checkMemory is called after each change of the memory in metrics. Its error says that the view has been stopped.
-	checkMemory func() error
+	checkMemory func(isBetweenTransactions bool) error
 	// computeRecentLimit returns what replaces maxRecentBytes at present.
 	computeRecentLimit func() int
 	// planDisk returns the memory of the disk to which tables of this size must move, or zero.
@@ -78,7 +78,7 @@ type dataset struct {
 func newDataset(view *config.View, slots keyspace.SlotRange, metrics *viewMetrics) *dataset {
 	d := &dataset{view: view, slots: slots, metrics: metrics, tracker: freshness.NewTracker(0), tail: change.NewTail(0, maxRecentBytes)}
 	d.options = dataflow.Options{View: view, Slots: slots, ReportError: metrics.reportRowError, BeginLargeChange: d.servePreviousRows}
-	d.checkMemory, d.computeRecentLimit = func() error { return nil }, func() int { return maxRecentBytes }
+	d.checkMemory, d.computeRecentLimit = func(bool) error { return nil }, func() int { return maxRecentBytes }
 	d.planDisk, d.stopForDisk = func(int) int { return 0 }, func(cause error) error { return cause }
 	d.pipeline = d.newPipeline(0)
 	d.pipeline.CheckProgress = d.recordServingBytes
@@ -109,7 +109,10 @@ func (d *dataset) ApplySegment(segment change.Segment) error {
 		}
 		d.previousRows, d.position, d.unlogged.Through = nil, through, through
 		d.readMutex.Unlock()
-		d.spillServingTables(false)
+		// The persister moves a smaller view, if it must move at all.
+		if d.metrics.servingBytes.Load() > minDiskMemoryBytes/2 || d.pipeline.GetDisk() != nil {
+			d.spillServingTables(false)
+		}
 		d.recordSize()
 		if d.hasLogGap = d.hasLogGap || len(d.unlogged.Changes)+len(result.StateChanges) > maxUnloggedBytes; d.hasLogGap {
 			d.unlogged.Changes = nil
@@ -153,19 +156,19 @@ func (d *dataset) recordSize() {
 	d.metrics.memberPresence.Store(d.pipeline.GetMemberPresence())
 	d.metrics.diskMemoryBytes.Store(int64(d.pipeline.GetDisk().GetMemoryBytes()))
 	if memoryBytes := int64(d.pipeline.GetMemoryBytes()); d.metrics.servingBytes.Swap(memoryBytes) < memoryBytes {
-		_ = d.checkMemory() // Between transactions, a stopped view has nothing to abandon.
+		_ = d.checkMemory(true) // Between transactions, a stopped view has nothing to abandon.
 	}
 }
 
 func (d *dataset) recordServingBytes(memoryBytes int) error {
 	d.metrics.servingBytes.Store(int64(memoryBytes))
-	return d.checkMemory()
+	return d.checkMemory(false)
 }
 
 func (d *dataset) recordLoadingBytes(memoryBytes int) error {
 	threads.Expand()
 	d.metrics.loadingBytes.Store(int64(memoryBytes))
-	return d.checkMemory()
+	return d.checkMemory(false)
 }
 
 // splitSegment passes consecutive runs of whole transactions to apply.

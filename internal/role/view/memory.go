@@ -66,14 +66,11 @@ func (b *Builder) computeDiskShare() int {
 func (b *Builder) newDiskPlanner() func(tableBytes int) int {
 	maxTableBytes := b.maxResidentBytes + rand.IntN(b.maxResidentBytes/4+1)
 	return func(tableBytes int) int {
-		if tableBytes <= min(maxTableBytes, minDiskMemoryBytes) {
+		share := b.computeDiskShare()
+		if tableBytes <= maxTableBytes && (tableBytes <= share || b.computeFreeBytes() >= b.getMemoryLimit()/4) {
 			return 0
 		}
-		share, freeBytes := b.computeDiskShare(), b.computeFreeBytes()
-		if tableBytes <= maxTableBytes && (tableBytes <= share || freeBytes >= b.getMemoryLimit()/4) {
-			return 0
-		}
-		return min(share, tableBytes+int(max(0, freeBytes/2)))
+		return min(share, tableBytes+int(max(0, b.computeFreeBytes()/2)))
 	}
 }
 
@@ -96,12 +93,20 @@ func (w *worker) getExtraBytes() int64 {
 	return 0
 }
 
+// canShrink reports whether the view serves from memory, and would need less on a disk that has not failed.
+func (w *worker) canShrink() bool {
+	metrics := w.dataset.metrics
+	return metrics.diskMemoryBytes.Load() == 0 && metrics.servingBytes.Load() > int64(w.builder.computeDiskShare()) &&
+		w.dataset.spillRetryAt.Load() == nil
+}
+
 // checkMemory evicts the largest view if the views exceed the limit. A standby one or one with extra bytes comes
 // first, so that adding a view cannot stop one that has readers. If that is w, it waits for the end of ctx, so w cannot
-// grow meanwhile. It returns the error of ctx.
-func (w *worker) checkMemory(ctx context.Context) error {
+// grow meanwhile. It returns the error of ctx. Between transactions, where w grows little, it leaves the excess to the views
+// that are about to move to disk.
+func (w *worker) checkMemory(ctx context.Context, isBetweenTransactions bool) error {
 	b := w.builder
-	if !b.exceedsMemoryLimit() {
+	if !b.exceedsMemoryLimit() || isBetweenTransactions && slices.ContainsFunc(b.listAllWorkers(), (*worker).canShrink) {
 		return ctx.Err()
 	}
 	workers := slices.DeleteFunc(slices.Clone(b.getStandbyWorkers()),

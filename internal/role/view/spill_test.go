@@ -86,6 +86,21 @@ func TestLowerMemoryLimitReopensDiskWithoutBackfill(t *testing.T) {
 	})
 }
 
+func TestLowerMemoryLimitMovesResidentViewToDisk(t *testing.T) {
+	runCluster(t, 1, fmt.Sprintf(largeViewYAML, "1GiB"), func(t *testing.T, c *testCluster) {
+		a := c.startBuilder("a", nil)
+		time.Sleep(time.Second)
+		c.writeBlobs(12)
+		time.Sleep(time.Second)
+		require.False(t, a.getViewStatus("copy").IsOnDisk)
+		// The other view grows before the next turn of the persister.
+		a.env.Config.Store(parseWithBuiltViews(t, fmt.Sprintf(largeViewYAML, "24MiB")))
+		require.True(t, a.exceedsMemoryLimit())
+		require.NoError(t, a.getWorkers()["card"].dataset.checkMemory(true))
+		c.requireBlobOnDisk(a, 1)
+	})
+}
+
 func TestViewOnFailedDiskIsRebuiltInMemory(t *testing.T) {
 	runCluster(t, 1, fmt.Sprintf(largeViewYAML, "1GiB"), func(t *testing.T, c *testCluster) {
 		var isFailing atomic.Bool

@@ -62,7 +62,7 @@ func (w *worker) getIdentity() string { return formatIdentity(w.dataset.view, w.
 // start runs the worker until stop, and passes a fatal error to fail.
 func (w *worker) start(ctx context.Context, fail func(error)) {
 	ctx, w.cancel = context.WithCancel(ctx)
-	w.dataset.checkMemory = func() error { return w.checkMemory(ctx) }
+	w.dataset.checkMemory = func(isBetweenTransactions bool) error { return w.checkMemory(ctx, isBetweenTransactions) }
 	w.dataset.computeRecentLimit = w.builder.computeRecentLimit
 	w.dataset.planDisk = w.builder.newDiskPlanner()
 	w.dataset.stopForDisk = func(cause error) error { return w.stopForDisk(ctx, cause) }

@@ -135,7 +135,9 @@ func (g *groupSet) applyEndedTransactions() {
 	for _, end := range g.transactionEnds {
 		if g.stage.pipeline.err == nil && (start < end.deltaCount || g.initialOutputs != nil || g.deferredLists != nil) {
 			g.applyDeltas(g.deltas[start:end.deltaCount], end.index)
-			g.completeDeferredLists()
+			if g.deferredLists != nil {
+				g.completeDeferredLists()
+			}
 			g.emitChangedOutputs()
 		}
 		start = end.deltaCount
