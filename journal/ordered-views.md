@@ -22,8 +22,7 @@ Four cores of a busy machine.
 
 - `TestRandomOrderedViewsEqualSQL` draws up to three sort fields of every column type, with nulls. No case of 2,500 had a wrong order.
 - `examples/storefront/marketplace` on a schema of 577,000 rows, with two shards: all 56,758 pages of the four lists equal their SQL, and all pages again after moves and deletes.
-
-AISLE
+- With 500 stock updates a second, the builder of that example sent 0.48 MB/s in all to two caches, in each of three intervals of 10 s. Each update changes a row of two aisle views.
 
 ## Large top-k lists
 `BenchmarkRepricing` changes 1 M prices in one transaction, in 480 groups of up to about 10,000. It showed why a repricing or a view change took

@@ -90,7 +90,7 @@ func TestLowerMemoryLimitMovesResidentViewToDisk(t *testing.T) {
 	runCluster(t, 1, fmt.Sprintf(largeViewYAML, "1GiB"), func(t *testing.T, c *testCluster) {
 		a := c.startBuilder("a", nil)
 		time.Sleep(time.Second)
-		c.writeBlobs(12)
+		c.writeBlobs(24)
 		time.Sleep(time.Second)
 		require.False(t, a.getViewStatus("copy").IsOnDisk)
 		// The other view grows before the next turn of the persister.
