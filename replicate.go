@@ -41,10 +41,12 @@ func (s *Session) readReplicas(keys []string, results []Result, option ReadOptio
 	for start := 0; start < len(keys); {
 		items = append(items, lookup.Item{})
 		item, rest := &items[len(items)-1], results[start:]
-		count, table := c.replicas.ReadKeys(routes, keys[start:], &values, &item.Answer, func(i int, value []byte, version uint64) {
+		setValue := func(i int, value []byte, version uint64) {
 			result := &rest[i]
-			result.Value, result.Found, result.Version, result.NeededSecondRound, result.Err = value, version != 0, version, false, nil
-		})
+			result.Value, result.Found, result.Version = value, version != 0, version
+			result.NeededSecondRound, result.Err = false, nil
+		}
+		count, table := c.replicas.ReadKeys(routes, keys[start:], &values, &item.Answer, setValue)
 		if count == 0 || !s.applyFloorAndBudget(table, &item.Answer, option) {
 			return false
 		}

@@ -46,7 +46,12 @@ func checkWatchAccess(t *testing.T, c *securedCluster) {
 	state, err := readNext(next)
 	require.NoError(t, err)
 	require.Equal(t, "349", string(state.Rows["price:a"].Value))
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.cache.HTTPAddress+"/v1/watch?key=price:a", nil)
+	request, err := http.NewRequestWithContext(
+		ctx,
+		http.MethodGet,
+		"http://"+c.cache.HTTPAddress+"/v1/watch?key=price:a",
+		nil,
+	)
 	require.NoError(t, err)
 	response, err := access.WrapTransport(&http.Transport{}).RoundTrip(request)
 	require.NoError(t, err)
@@ -62,5 +67,9 @@ func checkWatchAccess(t *testing.T, c *securedCluster) {
 		_, err = readNext(next)
 	}
 	require.ErrorIs(t, err, freshpath.ErrUnauthorized)
-	poller.WaitUntil(t, "the replica was dropped", func() bool { return client.GetStatistics().ReplicatedPrefixCount == 0 })
+	poller.WaitUntil(
+		t,
+		"the replica was dropped",
+		func() bool { return client.GetStatistics().ReplicatedPrefixCount == 0 },
+	)
 }

@@ -91,7 +91,10 @@ func (s *replicaStream) followWatch(markLoaded func()) error {
 	watcher := Watcher{Router: r.router}
 	watcher.Request.IsMerged, watcher.Request.Reserve = true, RequestedReserve
 	for _, next := range s.replicas {
-		watcher.Request.Targets = append(watcher.Request.Targets, rowwatch.Target{Key: []byte(next.prefix), IsPrefix: true})
+		watcher.Request.Targets = append(
+			watcher.Request.Targets,
+			rowwatch.Target{Key: []byte(next.prefix), IsPrefix: true},
+		)
 	}
 	defer watcher.Close()
 	if err := watcher.ResolveTables(r.ctx); err != nil {
@@ -149,9 +152,12 @@ func (s *replicaStream) addRow(row rowwatch.Row) {
 	}
 	if s.loads != nil {
 		load := &s.loads[row.TargetIndex]
-		if load.hasChanges = load.hasChanges || !row.Found || bytes.Compare(row.Key, load.lastKey) <= 0; !load.hasChanges {
+		load.hasChanges = load.hasChanges || !row.Found || bytes.Compare(row.Key, load.lastKey) <= 0
+		if !load.hasChanges {
 			load.lastKey = append(load.lastKey[:0], row.Key...)
-			load.transfer.AddRow(&partition.Row{Suffix: row.Key[len(target.keyPrefix):], Value: row.Value, Version: row.Version})
+			load.transfer.AddRow(
+				&partition.Row{Suffix: row.Key[len(target.keyPrefix):], Value: row.Value, Version: row.Version},
+			)
 			if !s.resizeReplica(target, load.transfer.Size.GetBytes(), nil) {
 				*load = replicaLoad{}
 				s.resizeReplica(target, 0, nil)
@@ -175,7 +181,10 @@ func (s *replicaStream) resizeReplica(target *replica, byteCount int, cause erro
 	default:
 		return true
 	}
-	r.dropReplicas([]*replica{target}, fmt.Errorf("%w: prefix=%.80q is not replicated: %w", ErrInvalid, target.prefix, cause))
+	r.dropReplicas(
+		[]*replica{target},
+		fmt.Errorf("%w: prefix=%.80q is not replicated: %w", ErrInvalid, target.prefix, cause),
+	)
 	return false
 }
 

@@ -87,7 +87,12 @@ func (r *Replicas) AddPrefixes(ctx context.Context, prefixes []string) error {
 		pages := paging.Table{IsOrdered: table.IsOrdered}
 		stored := pages.AppendStoredPrefix(nil, ViewBytes(prefix))
 		if keyspace.GetPartitionPrefix(stored) == nil {
-			return fmt.Errorf("%w: prefix=%.80q lacks a whole hash tag, as in \"%s:{tag}:\"", ErrInvalid, prefix, table.Name)
+			return fmt.Errorf(
+				"%w: prefix=%.80q lacks a whole hash tag, as in \"%s:{tag}:\"",
+				ErrInvalid,
+				prefix,
+				table.Name,
+			)
 		}
 		added[i] = &replica{
 			prefix: prefix, storedPrefix: string(stored), keyPrefix: string(pages.AppendKeyPrefix(nil, stored)),

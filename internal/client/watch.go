@@ -168,7 +168,8 @@ func (w *Watcher) selectPeer() *routing.Peer {
 		finder := w.Router.NewRouteFinder()
 		var avoided []*routing.Peer
 		for _, readPeer := range finder.FindRoute(string(w.Request.Targets[0].Key)).SelectReadOptions(finder.Slot).Peers {
-			if peer := w.Router.watchPool.GetPeer(readPeer.Address); peer == w.lastPeer || peer.IsSilent() || readPeer.IsEjected() {
+			peer := w.Router.watchPool.GetPeer(readPeer.Address)
+			if peer == w.lastPeer || peer.IsSilent() || readPeer.IsEjected() {
 				avoided = append(avoided, peer)
 			} else {
 				w.candidates = append(w.candidates, peer)

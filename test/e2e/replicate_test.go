@@ -28,7 +28,11 @@ func testReplicas(t *testing.T, c *cluster) {
 	require.ErrorContains(t, client.Replicate(ctx, []string{"price:{large}:", "stock:{r}:"}), "ReplicaBytes")
 	require.ErrorIs(t, client.Replicate(ctx, []string{"price:r"}), freshpath.ErrInvalid)
 	// An invalid prefix does not take the others of its stream along.
-	require.ErrorIs(t, client.Replicate(ctx, []string{"total:{r}", "total:{a}", "total:{b}", "history:8"}), freshpath.ErrInvalid)
+	require.ErrorIs(
+		t,
+		client.Replicate(ctx, []string{"total:{r}", "total:{a}", "total:{b}", "history:8"}),
+		freshpath.ErrInvalid,
+	)
 	require.EqualValues(t, 5, client.GetStatistics().ReplicatedPrefixCount)
 
 	session := client.NewSession()
@@ -88,7 +92,11 @@ func testReplicas(t *testing.T, c *cluster) {
 
 	// A value that a replica cannot hold leaves only its prefixes to the caches.
 	commitOperations(t, session, setText("stock:{b}:large", strings.Repeat("1", 100_000)))
-	poller.WaitUntil(t, "the prefix was dropped", func() bool { return client.GetStatistics().ReplicatedPrefixCount == 4 })
+	poller.WaitUntil(
+		t,
+		"the prefix was dropped",
+		func() bool { return client.GetStatistics().ReplicatedPrefixCount == 4 },
+	)
 	result, err := session.Get(ctx, "stock:{b}:large")
 	require.NoError(t, err)
 	require.Len(t, result.Value, 100_000)

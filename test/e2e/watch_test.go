@@ -113,7 +113,12 @@ func watchOverHTTP(t *testing.T, node manifestNode, query, lastEventID string, r
 }
 
 // watchInGo also checks that the changes lead to each state.
-func watchInGo(t *testing.T, session *freshpath.Session, targets []freshpath.Target, options ...freshpath.ReadOption) stateReader {
+func watchInGo(
+	t *testing.T,
+	session *freshpath.Session,
+	targets []freshpath.Target,
+	options ...freshpath.ReadOption,
+) stateReader {
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	t.Cleanup(cancel)
 	states := make(chan watchedState, 1000)
@@ -181,7 +186,15 @@ func TestWatches(t *testing.T) {
 
 	// The tags a and b are on different shards, so each cache follows a stream of the other one.
 	t.Run("transactions are whole across shards and views", func(t *testing.T) {
-		keys, prefixes := []string{"price:{a}:1", "card:{b}:1", "total:{a}"}, []string{"stock:{b}:", "card:{a}:", "history:7"}
+		keys, prefixes := []string{
+			"price:{a}:1",
+			"card:{b}:1",
+			"total:{a}",
+		}, []string{
+			"stock:{b}:",
+			"card:{a}:",
+			"history:7",
+		}
 		var targets []freshpath.Target
 		for i := range keys {
 			targets = append(targets, freshpath.Key(keys[i]), freshpath.Prefix(prefixes[i]))
@@ -194,9 +207,13 @@ func TestWatches(t *testing.T) {
 				freshpath.Delete("stock:{b}:r"+strconv.Itoa(round-1)),
 				setText("order:{a}:1", `{"shopper":7,"cents":`+text+`}`))
 			expected[index] = map[string]string{
-				"price:{a}:1": text, "card:{b}:1": `{"price":` + text + `,"stock":` + text + `}`, "total:{a}": `{"count":1}`,
-				"stock:{b}:1": text, "stock:{b}:r" + text: "x", "card:{a}:1": `{"price":` + text + `,"stock":null}`,
-				"history:7": text,
+				"price:{a}:1":        text,
+				"card:{b}:1":         `{"price":` + text + `,"stock":` + text + `}`,
+				"total:{a}":          `{"count":1}`,
+				"stock:{b}:1":        text,
+				"stock:{b}:r" + text: "x",
+				"card:{a}:1":         `{"price":` + text + `,"stock":null}`,
+				"history:7":          text,
 			}
 			return index
 		}

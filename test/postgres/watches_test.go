@@ -35,7 +35,11 @@ func startWatch(t *testing.T, client *freshpath.Client, prefix string) *atomic.P
 
 // requireWatchedRows compares the first state from floor on with expected, in which null means absent.
 func requireWatchedRows(
-	t *testing.T, latest *atomic.Pointer[freshpath.State], prefix string, floor uint64, expected map[string]json.RawMessage,
+	t *testing.T,
+	latest *atomic.Pointer[freshpath.State],
+	prefix string,
+	floor uint64,
+	expected map[string]json.RawMessage,
 ) {
 	t.Helper()
 	poller.WaitUntil(t, "the watch reached the floor", func() bool { return latest.Load().AsOf >= floor })

@@ -96,7 +96,7 @@ func (c *connection) beginEvents(request *rowwatch.Request, arrivedAt clock.Time
 	}
 	c.appendOutput([]byte(replyPrefix + "200 OK\r\n")[c.sentPrefixBytes:])
 	*c.output = append(append(append(*c.output, c.headerLines...), c.getDateLine()...), "\r\n"...)
-	// The sweeps of the listener took a fifth of the processor time of idle watches.
+	// The sweeps of the listener took 15% of the processor time (journal/watches.md).
 	c.socket.StopObservingInput()
 	return events
 }

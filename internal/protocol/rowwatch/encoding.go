@@ -44,7 +44,9 @@ func DecodePoll(payload []byte) (p Poll, err error) {
 	decoder.SkipFields()
 	for count := decoder.ReadBoundedUint(MaxTargetCount); count > 0 && !decoder.IsMalformed(); count-- {
 		r.Targets = append(r.Targets, Target{
-			Key: decoder.ReadBytes(), IsPrefix: decoder.ReadBool(), DefinitionID: lookup.DefinitionID(decoder.ReadUint()),
+			Key:          decoder.ReadBytes(),
+			IsPrefix:     decoder.ReadBool(),
+			DefinitionID: lookup.DefinitionID(decoder.ReadUint()),
 		})
 	}
 	if len(r.Targets) > 0 {
@@ -63,7 +65,10 @@ func (u *Update) AppendTo(buffer []byte, receivedAt, now clock.Time) []byte {
 		buffer = codec.AppendUint(buffer, len(step.Rows))
 		for _, row := range step.Rows {
 			buffer = codec.AppendBytes(codec.AppendBytes(buffer, row.Key), row.Value)
-			buffer = codec.AppendUint(codec.AppendBool(codec.AppendUint(buffer, row.Version), row.Found), row.TargetIndex)
+			buffer = codec.AppendUint(
+				codec.AppendBool(codec.AppendUint(buffer, row.Version), row.Found),
+				row.TargetIndex,
+			)
 		}
 		buffer = appendWatermark(buffer, &step.Watermark, now)
 	}

@@ -59,7 +59,13 @@ func TestWatermarkVectors(t *testing.T) {
 		require.Equal(t, vector.Expected.Status, status.String(), vector.Name)
 		if status != freshness.StatusRefused {
 			require.InDelta(t, convert(vector.Expected.Age), age, float64(time.Millisecond), vector.Name)
-			require.InDelta(t, convert(vector.Expected.TTL), limits.ComputeTTL(status, age), float64(time.Millisecond), vector.Name)
+			require.InDelta(
+				t,
+				convert(vector.Expected.TTL),
+				limits.ComputeTTL(status, age),
+				float64(time.Millisecond),
+				vector.Name,
+			)
 		}
 	}
 }

@@ -20,7 +20,7 @@ const minLoadRetryDelay, maxLoadRetryDelay = 50 * time.Millisecond, 2 * time.Sec
 
 // rowWatch implements rowwatch.Watch. It subscribes to the changes of its targets, reads their rows, and then passes
 // the changes on. Whatever it cannot follow, such as a gap or a table's new status, makes it start again with a reset
-// (docs/build/watches.md).
+// (journal/watches.md).
 type rowWatch struct {
 	cache     *Cache
 	request   rowwatch.Request
@@ -186,7 +186,11 @@ func (w *rowWatch) advance(ctx context.Context, dueAt clock.Time) (<-chan struct
 	return w.advance(ctx, dueAt)
 }
 
-func (w *rowWatch) handleRefusal(ctx context.Context, refusal *lookup.Answer, dueAt clock.Time) (<-chan struct{}, error) {
+func (w *rowWatch) handleRefusal(
+	ctx context.Context,
+	refusal *lookup.Answer,
+	dueAt clock.Time,
+) (<-chan struct{}, error) {
 	if refusal.State == lookup.StateInvalid {
 		return nil, &rowwatch.TargetError{Index: w.failedTargetIndex, Err: errors.New(refusal.Reason)}
 	}
@@ -313,7 +317,10 @@ func (w *rowWatch) findRefusal(observed *watchObservation, dueAt clock.Time) fai
 	case observed.position >= max(1, w.minAsOf):
 		return failure{}
 	case w.request.Floor > observed.position && observed.progress.Newest.Moment.IsAfter(w.openedAt):
-		return failure{lookup.CodeInvalidFloor, "the floor is invalid: the source had not reached it when the watch began"}
+		return failure{
+			lookup.CodeInvalidFloor,
+			"the floor is invalid: the source had not reached it when the watch began",
+		}
 	default:
 		w.requestPosition(w.minAsOf)
 		return w.describeLag(observed)

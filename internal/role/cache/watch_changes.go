@@ -44,7 +44,11 @@ func (w *rowWatch) addEvents(ctx context.Context, events []fanout.Event, observe
 }
 
 // addChangedRows adds the rows that events have changed, as they were at index.
-func (w *rowWatch) addChangedRows(ctx context.Context, events []fanout.Event, index freshness.CommitIndex) *lookup.Answer {
+func (w *rowWatch) addChangedRows(
+	ctx context.Context,
+	events []fanout.Event,
+	index freshness.CommitIndex,
+) *lookup.Answer {
 	var unresolved []watchTarget
 	w.rows = slices.Grow(w.rows, len(events))
 	for _, event := range events {

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	// maxWatchedTargets bounds the keys and prefixes of all watches. A target counts once more for each targetUnitBytes.
+	// maxWatchedTargets bounds the keys and prefixes of all watches. A target counts once more for each
+	// targetUnitBytes.
 	maxWatchedTargets = 200_000
 	targetUnitBytes   = 256
 	// maxWatchQueueBytes bounds the changes that wait for all watchers.

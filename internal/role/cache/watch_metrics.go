@@ -10,10 +10,16 @@ import (
 func (r *watchRegistry) registerMetrics(registerer prometheus.Registerer) {
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, value *atomic.Int64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) })
+		factory.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: name, Help: help},
+			func() float64 { return float64(value.Load()) },
+		)
 	}
 	addCounter := func(name, help string, value *atomic.Int64) {
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) })
+		factory.NewCounterFunc(
+			prometheus.CounterOpts{Name: name, Help: help},
+			func() float64 { return float64(value.Load()) },
+		)
 	}
 	addGauge("freshpath_cache_watches", "Open watches.", &r.watchCount)
 	addGauge("freshpath_cache_watched_targets", "Keys and prefixes of the open watches.", &r.targetCount)

@@ -119,7 +119,10 @@ func (p *watchPlan) addTarget(c *Cache, route *tableRoute, target rowwatch.Targe
 			position, p.feeds = len(p.feeds), append(p.feeds, watchFeed{Feed: feed, id: id, release: release})
 		}
 		feed := &p.feeds[position]
-		feed.selectors = append(feed.selectors, fanout.Selector{Key: key, IsPrefix: target.IsPrefix, Tag: len(p.inputs)})
+		feed.selectors = append(
+			feed.selectors,
+			fanout.Selector{Key: key, IsPrefix: target.IsPrefix, Tag: len(p.inputs)},
+		)
 		p.inputs = append(p.inputs, watchInput{target: added, length: len(key)})
 	}
 	return nil

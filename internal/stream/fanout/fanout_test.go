@@ -48,7 +48,10 @@ func TestQueueMatchesModel(t *testing.T) {
 		for i, feed := range feeds {
 			for range random.IntN(1 << random.IntN(10)) {
 				if from := feed.GetPosition(); from < 20_000 {
-					require.NoError(t, feed.ApplySegment(change.Segment{From: from, Through: from + 1, Changes: logs[i][from+1]}))
+					require.NoError(
+						t,
+						feed.ApplySegment(change.Segment{From: from, Through: from + 1, Changes: logs[i][from+1]}),
+					)
 				}
 			}
 		}

@@ -138,7 +138,8 @@ func (f *Feed) publishChange(next *change.Change) {
 	if table, isStatus := keyspace.CutTableStatusKey(next.Key); isStatus {
 		// A status row alters any number of rows without a change of their own.
 		for queue := range f.queues {
-			if queue.Tables == nil || string(table) == keyspace.AllTables || slices.Contains(queue.Tables, string(table)) {
+			if queue.Tables == nil || string(table) == keyspace.AllTables ||
+				slices.Contains(queue.Tables, string(table)) {
 				queue.markBroken()
 			}
 		}

@@ -28,8 +28,16 @@ import (
 )
 
 func init() {
-	registerCase("replicate", "In-process reads of the mix, against the client cache of rueidis on Valkey.", &replicateCase{})
-	registerCase("replica-start", "Many clients that each replicate a store at once, beside other reads.", &replicaStartCase{})
+	registerCase(
+		"replicate",
+		"In-process reads of the mix, against the client cache of rueidis on Valkey.",
+		&replicateCase{},
+	)
+	registerCase(
+		"replica-start",
+		"Many clients that each replicate a store at once, beside other reads.",
+		&replicaStartCase{},
+	)
 }
 
 type storeFlags struct {
@@ -60,7 +68,10 @@ func (h *Harness) loadStores(ctx context.Context, flags storeFlags) (s *loadedSt
 	}
 	node := cluster.GetManifest().SelectNodes(topology.RoleCache, "")[0]
 	s.cache = &server{name: nameFreshpath, pid: node.PID, address: node.RESPAddress, httpAddress: node.HTTPAddress}
-	options := workload.Options{Config: config.Default(), Catalog: workload.NewCatalog(flags.Stores*flags.StoreKeys, flags.Stores)}
+	options := workload.Options{
+		Config:  config.Default(),
+		Catalog: workload.NewCatalog(flags.Stores*flags.StoreKeys, flags.Stores),
+	}
 	disconnect, err := workload.NewLocalTarget(cluster.GetManifest()).Connect(ctx, &options, 0)
 	if err != nil {
 		return nil, err
@@ -159,7 +170,11 @@ func (c *replicateCase) listReaders(ctx context.Context, h *Harness, s *loadedSt
 	}
 	var clients [2]rueidis.Client
 	for i := range clients {
-		options := rueidis.ClientOption{InitAddress: []string{valkey.address}, PipelineMultiplex: -1, CacheSizeEachConn: 1 << 30}
+		options := rueidis.ClientOption{
+			InitAddress:       []string{valkey.address},
+			PipelineMultiplex: -1,
+			CacheSizeEachConn: 1 << 30,
+		}
 		if clients[i], err = rueidis.NewClient(options); err != nil {
 			return nil, err
 		}
@@ -223,10 +238,28 @@ func (c *replicateCase) Run(ctx context.Context, h *Harness) error {
 				}
 				var latencies *hdrhistogram.Histogram
 				startedAt, f := time.Now(), &figures[i]
-				clientCores, serverCores := measureCores(reader.server, func() { latencies, err = s.readInLoop(reader, h.Duration) })
+				clientCores, serverCores := measureCores(
+					reader.server,
+					func() { latencies, err = s.readInLoop(reader, h.Duration) },
+				)
 				rate := float64(latencies.TotalCount()) / time.Since(startedAt).Seconds()
-				f.rate, f.coreRate, f.serverCores = append(f.rate, rate), append(f.coreRate, rate/clientCores), append(f.serverCores, serverCores)
-				f.median, f.tail = append(f.median, float64(latencies.ValueAtPercentile(50))), append(f.tail, float64(latencies.ValueAtPercentile(99)))
+				f.rate, f.coreRate, f.serverCores = append(
+					f.rate,
+					rate,
+				), append(
+					f.coreRate,
+					rate/clientCores,
+				), append(
+					f.serverCores,
+					serverCores,
+				)
+				f.median, f.tail = append(
+					f.median,
+					float64(latencies.ValueAtPercentile(50)),
+				), append(
+					f.tail,
+					float64(latencies.ValueAtPercentile(99)),
+				)
 				f.farTail = append(f.farTail, float64(latencies.ValueAtPercentile(99.9)))
 				return err
 			})
@@ -235,11 +268,30 @@ func (c *replicateCase) Run(ctx context.Context, h *Harness) error {
 			}
 		}
 	}
-	h.printHeader(fmt.Sprintf("One goroutine reads %d stores, at %d writes/s from the same process; median (range)", c.Stores, c.WriteRate),
-		"reader", "requests/s", "for each core of the process", "p50, µs", "p99, µs", "p99.9, µs", "server cores")
+	h.printHeader(
+		fmt.Sprintf(
+			"One goroutine reads %d stores, at %d writes/s from the same process; median (range)",
+			c.Stores,
+			c.WriteRate,
+		),
+		"reader",
+		"requests/s",
+		"for each core of the process",
+		"p50, µs",
+		"p99, µs",
+		"p99.9, µs",
+		"server cores",
+	)
 	for i, f := range figures {
-		h.printRow(readers[i].name, f.rate.format(1, 0), f.coreRate.format(1, 0), f.median.format(1000, 1), f.tail.format(1000, 1),
-			f.farTail.format(1000, 0), f.serverCores.format(1, 2))
+		h.printRow(
+			readers[i].name,
+			f.rate.format(1, 0),
+			f.coreRate.format(1, 0),
+			f.median.format(1000, 1),
+			f.tail.format(1000, 1),
+			f.farTail.format(1000, 0),
+			f.serverCores.format(1, 2),
+		)
 	}
 	return nil
 }
@@ -257,7 +309,10 @@ func (s *loadedStores) readInLoop(reader localReader, duration time.Duration) (*
 		value, err := reader.read(keys)
 		// A card has the versions of its inputs, which the writes change.
 		if i%64 == 0 && !strings.HasPrefix(keys[0], "card:") && string(value) != string(s.values[keys[0]]) {
-			err = errors.Join(err, fmt.Errorf("key=%s has value=%.80q, expected %.80q", keys[0], value, s.values[keys[0]]))
+			err = errors.Join(
+				err,
+				fmt.Errorf("key=%s has value=%.80q, expected %.80q", keys[0], value, s.values[keys[0]]),
+			)
 		}
 		if err != nil {
 			return latencies, err
@@ -297,8 +352,17 @@ func (c *replicaStartCase) Run(ctx context.Context, h *Harness) error {
 			staleCount.Add(1)
 		}
 	})
-	h.printHeader(fmt.Sprintf("%d clients of one cache, at %d writes/s and %d other reads/s", c.Clients, c.WriteRate, c.ReadRate),
-		"phase", "seconds", "cache cores", "cores of all clients", "reads", "not fresh", "read p99, ms", "replicated MiB")
+	h.printHeader(
+		fmt.Sprintf("%d clients of one cache, at %d writes/s and %d other reads/s", c.Clients, c.WriteRate, c.ReadRate),
+		"phase",
+		"seconds",
+		"cache cores",
+		"cores of all clients",
+		"reads",
+		"not fresh",
+		"read p99, ms",
+		"replicated MiB",
+	)
 	var starts errgroup.Group
 	wait := func() { watch.Sleep(ctx, h.Duration) }
 	return s.writeDuring(ctx, c.WriteRate, s.commitValue, func() error {
@@ -320,8 +384,17 @@ func (c *replicaStartCase) Run(ctx context.Context, h *Harness) error {
 			for _, client := range clients {
 				byteCount += client.GetStatistics().ReplicatedBytes
 			}
-			h.printf("| %s | %.1f | %.2f | %.2f | %d | %d | %.1f | %d |\n", phase.name, time.Since(startedAt).Seconds(), cacheCores,
-				clientCores, reads.TotalCount(), staleCount.Load(), float64(reads.ValueAtPercentile(99))/1000, byteCount>>20)
+			h.printf(
+				"| %s | %.1f | %.2f | %.2f | %d | %d | %.1f | %d |\n",
+				phase.name,
+				time.Since(startedAt).Seconds(),
+				cacheCores,
+				clientCores,
+				reads.TotalCount(),
+				staleCount.Load(),
+				float64(reads.ValueAtPercentile(99))/1000,
+				byteCount>>20,
+			)
 		}
 		return err
 	})

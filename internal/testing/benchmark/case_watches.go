@@ -27,7 +27,11 @@ import (
 )
 
 func init() {
-	registerCase("watches", "Many HTTP connections that watch orders, or poll them each second, on one core.", &watchesCase{})
+	registerCase(
+		"watches",
+		"Many HTTP connections that watch orders, or poll them each second, on one core.",
+		&watchesCase{},
+	)
 }
 
 type watchesCase struct {
@@ -128,25 +132,56 @@ func (c *watchesCase) Run(ctx context.Context, h *Harness) error {
 				watch.Sleep(ctx, h.Duration)
 				changes, residentBytes := r.changes.restart(), uint64(0)
 				f.cores = append(f.cores, (sumCPUSeconds(pids)-cpuSeconds)/h.Duration.Seconds())
-				f.count, f.failures = append(f.count, float64(changes.TotalCount())), append(f.failures, float64(r.failureCount.Load()-failureCount))
-				f.median, f.tail = append(f.median, float64(changes.ValueAtPercentile(50))), append(f.tail, float64(changes.ValueAtPercentile(99)))
+				f.count, f.failures = append(
+					f.count,
+					float64(changes.TotalCount()),
+				), append(
+					f.failures,
+					float64(r.failureCount.Load()-failureCount),
+				)
+				f.median, f.tail = append(
+					f.median,
+					float64(changes.ValueAtPercentile(50)),
+				), append(
+					f.tail,
+					float64(changes.ValueAtPercentile(99)),
+				)
 				for _, pid := range pids {
 					used, _ := readUsage(pid)
 					residentBytes += used.residentBytes
 				}
-				f.readTail, f.memory = append(f.readTail, float64(r.reads.restart().ValueAtPercentile(99))), append(f.memory, float64(residentBytes))
+				f.readTail, f.memory = append(
+					f.readTail,
+					float64(r.reads.restart().ValueAtPercentile(99)),
+				), append(
+					f.memory,
+					float64(residentBytes),
+				)
 			})
 			if err != nil {
 				return err
 			}
 		}
 	}
-	h.printHeader(fmt.Sprintf("%d keys on %d connections, %d writes/s and %d other reads/s; median (range)",
-		c.Connections*c.Keys, c.Connections, c.WriteRate, c.ReadRate), "clients", "cache cores", "resident MiB", "changes seen",
+	h.printHeader(fmt.Sprintf(
+		"%d keys on %d connections, %d writes/s and %d other reads/s; median (range)",
+		c.Connections*c.Keys,
+		c.Connections,
+		c.WriteRate,
+		c.ReadRate,
+	), "clients", "cache cores", "resident MiB", "changes seen",
 		"commit to change p50, ms", "p99, ms", "read p99, ms", "stale or failed")
 	for i, f := range figures {
-		h.printRow(modes[i].name, f.cores.format(1, 2), f.memory.format(1<<20, 0), f.count.format(1, 0), f.median.format(1000, 1),
-			f.tail.format(1000, 1), f.readTail.format(1000, 1), f.failures.format(1, 0))
+		h.printRow(
+			modes[i].name,
+			f.cores.format(1, 2),
+			f.memory.format(1<<20, 0),
+			f.count.format(1, 0),
+			f.median.format(1000, 1),
+			f.tail.format(1000, 1),
+			f.readTail.format(1000, 1),
+			f.failures.format(1, 0),
+		)
 	}
 	return nil
 }
@@ -223,7 +258,11 @@ func (r *watchRun) recordValue(value gjson.Result) {
 }
 
 func (r *watchRun) watchKeys(socket net.Conn, keys []string) error {
-	_, _ = fmt.Fprintf(socket, "GET /v1/watch?key=%s HTTP/1.0\r\n\r\n", strings.Join(keys, "&key=")) // The read fails too.
+	_, _ = fmt.Fprintf(
+		socket,
+		"GET /v1/watch?key=%s HTTP/1.0\r\n\r\n",
+		strings.Join(keys, "&key="),
+	) // The read fails too.
 	lines := bufio.NewScanner(socket)
 	if lines.Buffer(make([]byte, 512), 1<<20); !lines.Scan() || !strings.Contains(lines.Text(), " 200 ") {
 		return fmt.Errorf("the watch was refused: %s", lines.Text())
@@ -244,7 +283,8 @@ func (r *watchRun) watchKeys(socket net.Conn, keys []string) error {
 			for _, value := range values {
 				r.recordValue(value)
 			}
-			values, expiresAt = values[:0], time.Now().Add(time.Duration(gjson.GetBytes(data, "ttl_ms").Int())*time.Millisecond)
+			values, expiresAt = values[:0], time.Now().
+				Add(time.Duration(gjson.GetBytes(data, "ttl_ms").Int())*time.Millisecond)
 		}
 	}
 	return errors.Join(errors.New("the watch has ended"), lines.Err())
@@ -252,7 +292,12 @@ func (r *watchRun) watchKeys(socket net.Conn, keys []string) error {
 
 func (r *watchRun) pollKeys(socket net.Conn, keys []string) error {
 	body := `{"keys":["` + strings.Join(keys, `","`) + `"]}`
-	request := fmt.Appendf(nil, "POST /v1/read HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	request := fmt.Appendf(
+		nil,
+		"POST /v1/read HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s",
+		len(body),
+		body,
+	)
 	replies, seenValues := bufio.NewReader(socket), make([]int64, len(keys))
 	r.readyCount.Add(1)
 	for due := time.Now(); ; due = due.Add(time.Second) {

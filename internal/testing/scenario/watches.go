@@ -53,7 +53,16 @@ func runWatches(r *run) {
 		r.waitUntilCurrent(roleCache)
 		r.waitUntil("every watch is fresh", func() bool { return watchers.StaleCount.Load() == 0 })
 		r.expectAtLeast(fault.name+": states", float64(watchers.StateCount.Load()-stateCount), 1, formatCount)
-		r.reportValue(fault.name+": notices of staleness", float64(watchers.StaleNoticeCount.Load()-noticeCount), formatCount)
-		r.expectAtLeast(fault.name+": in-process reads", float64(r.clientStore.CountReplicaReads()-readCount), 1, formatCount)
+		r.reportValue(
+			fault.name+": notices of staleness",
+			float64(watchers.StaleNoticeCount.Load()-noticeCount),
+			formatCount,
+		)
+		r.expectAtLeast(
+			fault.name+": in-process reads",
+			float64(r.clientStore.CountReplicaReads()-readCount),
+			1,
+			formatCount,
+		)
 	}
 }

@@ -131,7 +131,8 @@ func (c *cluster) checkAvailability(ctx context.Context) {
 		}
 	}
 	if c.watchers != nil && c.watchers.StaleCount.Load() > 0 {
-		failures = append(failures, fmt.Errorf("not available after the faults: stale_watch_count=%d", c.watchers.StaleCount.Load()))
+		failures = append(failures, fmt.Errorf("not available after the faults: stale_watch_count=%d: %v",
+			c.watchers.StaleCount.Load(), c.watchers.LastNotice.Load()))
 	}
 	if len(failures) == 0 {
 		return

@@ -16,7 +16,15 @@ func (c *cluster) startWatches(ctx context.Context, clients *workload.ClientStor
 	return func() error {
 		err = errors.Join(err, c.watchers.Stop())
 		stateCount, readCount := c.watchers.StateCount.Load(), clients.CountReplicaReads()
-		c.logger.Info("watches", "states", stateCount, "stale_notices", c.watchers.StaleNoticeCount.Load(), "replica_reads", readCount)
+		c.logger.Info(
+			"watches",
+			"states",
+			stateCount,
+			"stale_notices",
+			c.watchers.StaleNoticeCount.Load(),
+			"replica_reads",
+			readCount,
+		)
 		if stateCount == 0 || readCount == 0 {
 			return errors.Join(err, errors.New("no watch has had a state, or no replica a read"))
 		}

@@ -33,6 +33,8 @@ type Watchers struct {
 	StateCount, StaleNoticeCount atomic.Int64
 	// StaleCount is the number of watchers whose last item is no fresh state.
 	StaleCount atomic.Int64
+	// LastNotice describes the last such item.
+	LastNotice atomic.Value
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -77,7 +79,11 @@ func (w *worker) drawTargets() (keys, prefixes []string, targets []freshpath.Tar
 	}
 	for i, next := range w.rows {
 		key := next.formatKey()
-		if tagEnd := strings.IndexByte(key, '}') + 1; i < maxWatchedPrefixes && next.table <= tableCard && w.random.IntN(2) == 0 {
+		if tagEnd := strings.IndexByte(
+			key,
+			'}',
+		) + 1; i < maxWatchedPrefixes && next.table <= tableCard &&
+			w.random.IntN(2) == 0 {
 			prefixes = append(prefixes, key[:tagEnd+w.random.IntN(len(key)-tagEnd+1)])
 			targets = append(targets, freshpath.Prefix(prefixes[len(prefixes)-1]))
 		} else {
@@ -116,7 +122,11 @@ func (w *worker) watchRows(ctx context.Context, watchers *Watchers, session *fre
 		if staleCount, noticeDueAt = 1, (time.Time{}); err == nil && !state.Degraded {
 			staleCount, noticeDueAt = 0, time.Now().Add(max(0, state.TTL-time.Since(state.MeasuredAt))+maxNoticeDelay)
 		}
-		watchers.StaleCount.Add(staleCount - previousCount)
+		if watchers.StaleCount.Add(staleCount - previousCount); staleCount > 0 {
+			watchers.LastNotice.Store(
+				fmt.Sprintf("watcher=%d time=%v age=%v error=%v", w.index, w.recorder.Now(), state.Age, err),
+			)
+		}
 	}
 	return nil
 }
@@ -125,7 +135,13 @@ func (w *worker) recordState(state *freshpath.State, keys, prefixes []string) {
 	measuredAt := w.recorder.ConvertTime(state.MeasuredAt)
 	recordRows := func(page *history.Page, keys []string) {
 		w.own.record.Begin()
-		read := history.Read{Start: measuredAt, End: measuredAt, MeasuredAt: measuredAt, Page: page, Scope: history.ScopeBatch}
+		read := history.Read{
+			Start:      measuredAt,
+			End:        measuredAt,
+			MeasuredAt: measuredAt,
+			Page:       page,
+			Scope:      history.ScopeBatch,
+		}
 		for _, key := range keys {
 			row, isFound := state.Rows[key]
 			answer := history.Answer{

@@ -9,7 +9,8 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
-// The peer's window is polled at a delay that doubles between these. No event follows its opening without unsent output.
+// The peer's window is polled at a delay that doubles between these. No event follows its opening without unsent
+// output.
 const minWindowDelay, maxWindowDelay = 200 * time.Microsecond, 50 * time.Millisecond
 
 // Window paces an endless reply by the peer's receive window. Output within that never waits in this host for a slow
