@@ -34,6 +34,12 @@ func (s *Service) rebindItems(read *Read) (hasPendingItem bool) {
 			item.Answer, item.DefinitionID, hasPendingItem = lookup.Answer{}, table.definitionID, true
 		}
 	}
+	for i := 0; i < len(read.Batch.Items) && hasPendingItem; i++ {
+		// The keys that were to be aligned with a refused one get another attempt too.
+		if item := &read.Batch.Items[i]; item.Code == lookup.CodeNoSnapshot {
+			item.Answer = lookup.Answer{}
+		}
+	}
 	return hasPendingItem
 }
 

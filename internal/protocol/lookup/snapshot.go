@@ -167,7 +167,8 @@ func CompleteSnapshots(batch *Batch, nodeClock clock.Clock, read func(pinned *Ba
 		read(pinned)
 		for position, i := range itemIndexes {
 			item, answer := &batch.Items[i], pinned.Items[position].Answer
-			if answer.State == StateAnswered || answer.Code == CodeRowFailed || answer.Code == CodeTableUnavailable {
+			if answer.State == StateAnswered || answer.Code == CodeRowFailed || answer.Code == CodeTableUnavailable ||
+				answer.Code == CodeOtherDefinition {
 				answer.Moment, answer.Limits = max(answer.Moment, item.Moment), answer.Limits.Intersect(item.Limits)
 				item.Answer = answer
 			} else {
