@@ -36,6 +36,8 @@ Rows and later changes use separate connections. On one, the merge by key would 
   every catch-up look like a lag, so it hops. The watermark is that of the position which the slowest *holder* has announced.
 - A status that only describes the merging replica would promise a log that another shard lacks. It asks one replica of each shard, and the others only if that one is unsuitable.
 - Every shard has the status rows of PostgreSQL tables. I assumed that they follow the rows of their transaction. They precede them, so the first shard supplies them.
+- A holder closed its connection one second after its last row had entered the socket. The next probe of a merge that was further behind reset the connection, and so a backup into a
+  pipe of 4 MB/s always failed, as did the backfill of a slow builder. A publisher now leaves the close to its subscriber, or to the watchdog of its probes.
 
 ## Cost
 

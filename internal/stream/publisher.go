@@ -131,9 +131,13 @@ func (p *Publisher) ServeConnection(ctx context.Context, conn *wire.Conn) {
 	if errors.Is(err, change.ErrTruncated) {
 		kind = kindTruncated
 	}
-	// Closing with probes unread would reset the connection and discard the frame, so the subscriber closes.
+	// A probe that arrives after a close would reset the connection and discard every frame that the subscriber has not
+	// read yet, such as the last rows of a snapshot. So the subscriber closes, or else the watchdog of its probes.
 	if conn.Write(kind, wire.EncodeBytes([]byte(err.Error()))) == nil {
-		watch.Sleep(ctx, time.Second)
+		select {
+		case <-conn.Closed():
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -14,8 +14,13 @@ import (
 	"github.com/betterfield/freshpath/internal/stream"
 )
 
+func TestMergedSnapshotHasOneIndex(t *testing.T) { checkMergedSnapshot(t, 0) }
+
+// Each holder has written its last row long before the first is read.
+func TestMergedSnapshotWaitsForSlowReader(t *testing.T) { checkMergedSnapshot(t, time.Minute) }
+
 // The upper shard is 50 commits behind, among them deletes, so its snapshot must be advanced.
-func TestMergedSnapshotHasOneIndex(t *testing.T) {
+func checkMergedSnapshot(t *testing.T, readDelay time.Duration) {
 	upperSlots := keyspace.AllSlots.GetPart(1, 2)
 	nodes := []topology.Node{newShardReplica("lower", lowerSlots), newShardReplica("upper", upperSlots)}
 	runCluster(t, nodes, func(t *testing.T, c *testCluster) {
@@ -33,6 +38,7 @@ func TestMergedSnapshotHasOneIndex(t *testing.T) {
 		require.NoError(t, err)
 		defer func() { require.NoError(t, snapshot.Close()) }()
 		require.Greater(t, snapshot.GetIndex(), upper.GetStatus().AppliedIndex)
+		time.Sleep(readDelay)
 
 		expected, actual := map[string]change.Change{}, map[string]change.Change{}
 		for keyIndex := range testKeyCount {
