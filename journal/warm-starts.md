@@ -90,6 +90,10 @@ PostgreSQL is left out, because its table statuses were not tested across a rest
 `restarted-caches-refuse-reads` had also counted the reads of the 170 ms in which no cache ran. Without those, and with a replica that gets 5% of its time, 4,176 reads of prices
 were refused before, none with the file, and 391 with empty disks (one run each).
 
+**Commits alone do not measure a replay.** An import of 600 MB is 600 commits, so it neither renewed nor invalidated a file of 0.6 MB, and the restarted cache replayed it
+and refused reads for 2.6 s. The file is now also renewed by the bytes of the stream. A cache that was down cannot know those, so its status call asks the upstream whether the log
+after the file is within a size. Abandoning a long replay instead would need a jump of the position outside the stream's lineage check, and was not built.
+
 ## A change of `max_memory`
 A second store would need both sizes at once, and a second stream. Instead the table reserves address space, and changes its limit in place. Only the page size, which bounds a value,
 cannot change in place. It is constant from 256 MiB on, so below that the table is copied under its lock. A fixed page size would have kept a grown cache from holding larger values.

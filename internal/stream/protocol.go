@@ -79,6 +79,8 @@ type Request struct {
 	AcceptsMerge bool `json:",omitempty"`
 	// AwaitsIndex asks only for the rows of a snapshot, at the index of the demand that answers kindSnapshotIndex.
 	AwaitsIndex bool `json:",omitempty"`
+	// MaxLogBytes, unless it is zero, makes Status.HasLog false if the changes of all slots after From exceed it.
+	MaxLogBytes int `json:",omitempty"`
 }
 
 func (r *Request) appendTo(buffer []byte, sentAt clock.Time) []byte {

@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 
+	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -64,18 +65,41 @@ func (p *Publisher) ServeStatus(call wire.Call) {
 	p.Validity.Freezes.WaitForHeartbeats()
 	partial, isPartial := feed.(PartialFeed)
 	hasLog, progress := !isPartial && hasLogAfter(feed, request.From), p.Validity.FilterProgress(feed.GetTracker().Load())
-	if !isPartial {
-		status := Status{Position: progress.Position, Moment: progress.GetNominalMoment(), HasLog: hasLog}
-		call.ReplyInline(p.encodeStatus(status, ""))
-		return
-	}
-	go func() {
-		if status, err := partial.fetchStatus(context.Background(), request, progress); err != nil {
-			call.Fail(err)
-		} else {
+	status := Status{Position: progress.Position, Moment: progress.GetNominalMoment(), HasLog: hasLog}
+	switch {
+	case isPartial:
+		go func() {
+			if status, err := partial.fetchStatus(context.Background(), request, progress); err != nil {
+				call.Fail(err)
+			} else {
+				call.Reply(p.encodeStatus(status, ""))
+			}
+		}()
+	case hasLog && request.MaxLogBytes > 0:
+		go func(status Status) {
+			status.HasLog = isLogWithin(feed, request.From, request.MaxLogBytes)
 			call.Reply(p.encodeStatus(status, ""))
+		}(status)
+	default:
+		call.ReplyInline(p.encodeStatus(status, ""))
+	}
+}
+
+// isLogWithin reports whether the changes after position take at most maxBytes. It can read the disk.
+func isLogWithin(feed Feed, position freshness.CommitIndex, maxBytes int) bool {
+	err := feed.ReadChanges(position, func(segment change.Segment) bool {
+		// The first segment can also hold earlier changes.
+		for segment.From < position && len(segment.Changes) > 0 {
+			first, remaining := segment.Changes.CutFirst()
+			if first.Index > position {
+				break
+			}
+			segment.Changes = remaining
 		}
-	}()
+		maxBytes -= len(segment.Changes)
+		return maxBytes >= 0
+	})
+	return err == nil && maxBytes >= 0
 }
 
 func (p *Publisher) encodeStatus(status Status, revokingFailure string) wire.Encoder {

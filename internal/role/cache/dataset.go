@@ -39,6 +39,8 @@ type dataset struct {
 	// isRestored says that the next warm-up needs no transfers. trimMutex keeps the window while the disk is read.
 	isRestored atomic.Bool
 	trimMutex  sync.Mutex
+	// streamedBytes is the size of the changes that the partitionSaver has not counted yet.
+	streamedBytes atomic.Int64
 	// isStarted belongs to the goroutine of Cache.Run.
 	isStarted bool
 

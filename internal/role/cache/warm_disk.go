@@ -11,6 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/replication/hotkeys"
 	"github.com/betterfield/freshpath/internal/rowcache/partition"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
@@ -25,7 +26,12 @@ const (
 	maxPartitionFileBytes = 256 << 20
 	// The replay of one commit costs about as much as the transfer of bytesPerCommit. A file is used while its replay
 	// costs less than its transfer, and is renewed at half of that, so its cost follows the rate of commits.
-	bytesPerCommit   = 256
+	bytesPerCommit = 256
+	// A commit can be large, so a replay is also limited to replayFactor times the size of the file, or to
+	// minReplayBytes. The upstream measures it in the log of all slots, up to maxLogBytes.
+	replayFactor     = 2
+	minReplayBytes   = 8 << 20
+	maxLogBytes      = 256 << 20
 	writeBufferBytes = 1 << 20
 )
 
@@ -40,10 +46,20 @@ func computeLastUsefulIndex(header hotkeys.PartitionFileHeader) freshness.Commit
 	return header.Position + freshness.CommitIndex(header.ByteCount/bytesPerCommit)
 }
 
+// computeReplayLimit returns the most bytes of changes that are replayed for a file, in the slots of d and in all.
+func (d *dataset) computeReplayLimit(header hotkeys.PartitionFileHeader) (ownBytes, logBytes int) {
+	slots := d.request.Filter.Slots
+	slotCount := max(1, int(slots.End-slots.Start))
+	logBytes = min(max(replayFactor*header.ByteCount, minReplayBytes)*keyspace.SlotCount/slotCount, maxLogBytes)
+	return logBytes * slotCount / keyspace.SlotCount, logBytes
+}
+
 // partitionSaver writes the partition file.
 type partitionSaver struct {
 	saved         hotkeys.PartitionFileHeader
 	isPrefixSaved map[string]bool
+	// replayBytes is the size of the changes that the stream has delivered since saved.
+	replayBytes int
 }
 
 // savePartitions does nothing while the file is recent and lacks few of the partitions.
@@ -63,11 +79,14 @@ func (s *partitionSaver) savePartitions(d *dataset) error {
 			newBytes += info.ByteCount
 		}
 	}
-	isRecent := header.Position <= (s.saved.Position+computeLastUsefulIndex(s.saved))/2
+	s.replayBytes += int(d.streamedBytes.Swap(0))
+	maxReplayBytes, _ := d.computeReplayLimit(s.saved)
+	isRecent := header.Position <= (s.saved.Position+computeLastUsefulIndex(s.saved))/2 &&
+		s.replayBytes <= maxReplayBytes/2
 	if header.ByteCount == 0 || isRecent && newBytes <= header.ByteCount/checkpointChangeDivisor {
 		return nil
 	}
-	s.saved, s.isPrefixSaved = header, isPrefixSaved
+	s.saved, s.isPrefixSaved, s.replayBytes = header, isPrefixSaved, 0
 	path := d.cache.getPartitionFilePath()
 	file, err := env.FileSystem.Create(path+atomicfile.TemporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -108,8 +127,9 @@ func (d *dataset) openPartitionFile(
 	reader, err := hotkeys.NewPartitionFileReader(file)
 	if err == nil && reader.ClusterID == env.Endpoint.GetClusterID() && reader.Position > 1 &&
 		position <= computeLastUsefulIndex(reader.PartitionFileHeader) {
+		_, logBytes := d.computeReplayLimit(reader.PartitionFileHeader)
 		// The first segment then has the file's position, even if nothing has been committed since.
-		if start := min(position, reader.Position-1); d.hasLogAfter(start) {
+		if start := min(position, reader.Position-1); d.hasLogAfter(start, logBytes) {
 			sink.file, sink.reader = file, reader
 			// A larger file may omit partitions.
 			d.isRestored.Store(reader.ByteCount <= maxPartitionFileBytes-partition.MaxBytes)
@@ -120,15 +140,16 @@ func (d *dataset) openPartitionFile(
 	return sink, position
 }
 
-// hasLogAfter reports whether the preferred upstream of the stream can start at position.
-func (d *dataset) hasLogAfter(position freshness.CommitIndex) bool {
+// hasLogAfter reports whether the preferred upstream of the stream can start at position, and has at most maxBytes of
+// later changes.
+func (d *dataset) hasLogAfter(position freshness.CommitIndex, maxBytes int) bool {
 	candidates, request := d.listCandidates(), d.request
 	if len(candidates) == 0 {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(d.ctx, statusTimeout)
 	defer cancel()
-	request.From = position
+	request.From, request.MaxLogBytes = position, maxBytes
 	peer := d.cache.pool.GetPeer(candidates[0].Node.NodeAddress)
 	status, err := stream.FetchStatus(ctx, d.cache.env.Clock, peer, &request)
 	return err == nil && status.HasLog
@@ -136,7 +157,7 @@ func (d *dataset) hasLogAfter(position freshness.CommitIndex) bool {
 
 // ApplySegment implements stream.Sink.
 func (s *restoringSink) ApplySegment(segment change.Segment) error {
-	if s.reader == nil {
+	if s.dataset.streamedBytes.Add(int64(len(segment.Changes))); s.reader == nil {
 		return s.Sink.ApplySegment(segment)
 	}
 	d, startedAt := s.dataset, time.Now()

@@ -1,7 +1,10 @@
 package cache
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/replication/hotkeys"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 )
 
@@ -28,6 +32,38 @@ func (c *testCluster) damagePartitionFile(fileSystem vfs.FS) {
 	require.NoError(c.T, atomicfile.Write(fileSystem, partitionFileName, content))
 }
 
+// commitBulkRows writes over byteCount bytes in one transaction.
+func (c *testCluster) commitBulkRows(byteCount int) {
+	value := strings.Repeat("1", 64<<10)
+	var writes []string
+	for id := range byteCount / len(value) {
+		writes = append(writes, fmt.Sprint("order:", id), value)
+	}
+	c.model.commitWrite(writes...)
+	time.Sleep(settleDelay)
+}
+
+func TestLargeTransactionsRenewThePartitionFile(t *testing.T) {
+	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+		c.completePartitions()
+		readPosition := func() freshness.CommitIndex {
+			time.Sleep(minCheckpointInterval)
+			file, err := c.caches[0].env.FileSystem.Open(partitionFileName)
+			require.NoError(t, err)
+			reader, err := hotkeys.NewPartitionFileReader(file)
+			require.NoError(t, errors.Join(err, file.Close()))
+			return reader.Position
+		}
+		position := readPosition()
+		c.commitBulkRows(minReplayBytes / 4)
+		require.Equal(t, position, readPosition())
+		c.commitBulkRows(minReplayBytes / 4)
+		require.Equal(t, position+2, readPosition())
+		c.commitBulkRows(minReplayBytes / 4)
+		require.Equal(t, position+2, readPosition())
+	})
+}
+
 func TestRestartedCacheLoadsPartitionsFromItsDisk(t *testing.T) {
 	for name, test := range map[string]struct {
 		whileStopped  func(*testCluster, vfs.FS)
@@ -38,6 +74,7 @@ func TestRestartedCacheLoadsPartitionsFromItsDisk(t *testing.T) {
 		"another history": {func(c *testCluster, _ vfs.FS) { c.setLineage(freshness.Lineage{{Index: 1, ID: 2}}) }, 0},
 		"unknown history": {func(c *testCluster, _ vfs.FS) { c.setLineage(nil) }, 0},
 		"long replay":     {func(c *testCluster, _ vfs.FS) { c.writeHotKeys("1") }, 0},
+		"large replay":    {func(c *testCluster, _ vfs.FS) { c.commitBulkRows(minReplayBytes) }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
