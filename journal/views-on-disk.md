@@ -51,6 +51,6 @@ Four builders of two binaries followed one stream of 15,000 writes/s of the mix,
 shows no single cause.
 
 ## Not done
-- A move in the background. It pauses the view while it writes its tables.
+- A move in the background. It pauses the view while it writes its tables: for over 4.7 s when two views of 250,000 rows moved at once into 20 MiB each.
 - Spills within one transaction, whose effects must still fit in memory.
 - Answers from the row cache without a goroutine, as replicas give.
