@@ -69,6 +69,8 @@ func (s *Schema) CheckPrefix(prefix []byte) error {
 // mayStartKeyPart is exact for integers and UUIDs, and otherwise true.
 func (t *valueType) mayStartKeyPart(text string) bool {
 	switch {
+	case t.escape != 0 && strings.Contains(text[max(0, len(text)-2):], "%"):
+		// text ends within an escape, such as that of a minus sign.
 	case integerBitCounts[t.sqlName] > 0 && t.keyColumn != "":
 		return t.isKeyPart(text) || t.isKeyPart(text+"1")
 	case t.scalar == scalar.UUID && t.escape == 0:
