@@ -160,7 +160,7 @@ func TestOrderedViewMatchesEvaluationFromScratch(t *testing.T) {
 			for _, h := range harnesses {
 				h.ChunkLength = []int{4096, 2}[seed/2]
 				h.applyTransaction(t, changes)
-				h.injectFault(random, state, index)
+				h.injectFault(random, 60, state, index)
 				h.checkGroups(t, evaluateGroups(state))
 			}
 		}

@@ -128,10 +128,10 @@ func (h *harness) backfill(state viewtest.State, index freshness.CommitIndex) {
 	h.takeCheckpoint(index)
 }
 
-// injectFault now and then takes a checkpoint, restarts or backfills.
-func (h *harness) injectFault(random *rand.Rand, state viewtest.State, index freshness.CommitIndex) {
+// injectFault takes a checkpoint, restarts or backfills, each once in meanInterval calls on average.
+func (h *harness) injectFault(random *rand.Rand, meanInterval int, state viewtest.State, index freshness.CommitIndex) {
 	h.spillAtRandom(random)
-	switch random.IntN(60) {
+	switch random.IntN(meanInterval) {
 	case 0:
 		h.takeCheckpoint(index)
 	case 1:
@@ -204,7 +204,7 @@ func TestPipelineMatchesEvaluationFromScratch(t *testing.T) {
 				state := history.GetState()
 				for _, h := range harnesses {
 					outputCount += h.applyTransaction(t, changes)
-					h.injectFault(random, state, index)
+					h.injectFault(random, 60, state, index)
 					h.checkRows(t, history, index)
 				}
 			}

@@ -292,14 +292,7 @@ func TestViewsMatchReferenceEvaluator(t *testing.T) {
 				for _, name := range slices.Sorted(maps.Keys(harnesses)) {
 					h := harnesses[name]
 					h.log = append(h.log, h.ApplyChanges(slices.Collect(changes.All())).StateChanges...)
-					switch random.IntN(12) {
-					case 0:
-						h.takeCheckpoint(index)
-					case 1:
-						h.restart()
-					case 2:
-						h.backfill(state, index)
-					}
+					h.injectFault(random, 12, state, index)
 					for key := range h.TakeSnapshot().ListKeys() {
 						keys[string(key)] = true
 					}
