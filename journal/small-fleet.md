@@ -5,7 +5,7 @@ On one machine, a request costs no packet on a network, all caches are equally f
 many machines were fully fresh only with few, batching clients ([fleet-scale.md](fleet-scale.md)).
 
 Do two of the fleet's twenty shards serve their 200,000 requests/s and 3,000 writes/s to 3,000 default TLS clients, 99.99% fresh, in health and through the
-brief's failures, a rolling restart and the loss of a region? If not, what fails first, and which machines does the full fleet need?
+failure scenarios, a rolling restart and the loss of a region? If not, what fails first, and which machines does the full fleet need?
 
 ## Setup
 95 nodes without heads on 59 virtual machines of 2 to 4 cores, at 930c2c2c: 5 source members, and in each region 2 gateways, 2 builders, 6 replicas and 20 caches,
