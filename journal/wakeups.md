@@ -7,24 +7,25 @@ follower of the source had 1,500 context switches a second for 65 entries. No fu
 
 A wakeup costs about 40 µs on these virtual machines, most of it in cache misses, and a packet 15 µs more to send. A follower
 needs two wakeups for each entry (its arrival and its sync) and about 50 a second for watermarks, heartbeats and timers. That
-is 180 a second, or about 15 millicores with its syncs and packets. It had 71, and has 46. It still makes 740 switches:
+is 180 a second, or about 15 millicores with its syncs and packets. It had 71, and has 46 to 50. It still makes 740 switches:
 the monitor thread has 260, and the simulated delay one for each of its 126 packets.
 
 ## Result
 
-Commit a775a344, which also has changes to the caches' reads, alternated with cd0fa5f on 32 cores that ran nothing else. One run of
-cd0fa5f each; its idle run waited 185 s for the host.
+Commits a775a344 and d3323e67, which also have changes to the caches' reads, each alternated with cd0fa5f on 32 cores that ran
+nothing else. The first idle run of cd0fa5f waited 185 s for the host.
 
-| | cd0fa5f | a775a344 | target |
-| --- | --- | --- | --- |
-| Fleet shape: millicores of the 16 nodes without clients | 1,310 | 423 | 350, missed |
-| Fleet shape: requests/s per core | 6,120 | 15,288 | 3 times, missed |
-| The mix: requests/s per core | 16,328 | 24,017, 24,033 | 2.5 times, missed |
-| The mix: read and commit p99, ms | 7.2, 119 | 16.9, 131; 16.2, 131 (see below) | |
-| Cores of 416 idle nodes | 9.17 | 4.38, 4.52 | a third, missed |
-| 100,000 transactions/s in one region, three members: read p99, ms | 10.1 | 8.5, 7.5 | 10, met |
-| The same: cores | 9.1 | 5.9, 6.2 | |
-| The same in three regions: read p99, ms | not run | 16.7 | 10, missed |
+| | cd0fa5f | a775a344 | cd0fa5f | d3323e67 | target |
+| --- | --- | --- | --- | --- | --- |
+| Fleet shape: millicores of the 16 nodes without clients | 1,310 | 423 | not run | 442, 466 | 350, missed |
+| Fleet shape: requests/s per core | 6,120 | 15,288 | not run | 14,664, 14,198 | 3 times, missed |
+| The mix: requests/s per core | 16,328 | 24,017, 24,033 | 14,941, 17,755, 17,882 | 25,359, 26,603, 26,177 | 2.5 times, missed |
+| The mix: read p99, ms | 7.2 | 16.9, 16.2 | 8.8, 6.6, 6.2 | 6.3, 6.1, 5.9 | |
+| The mix: commit p99, ms | 119 | 131, 131 | 120, 118, 117 | 122, 122, 122 | |
+| Cores of 416 idle nodes | 9.17 | 4.38, 4.52 | 7.87 | 4.13 | a third, missed |
+| 100,000 transactions/s in one region, three members: read p99, ms | 10.1 | 8.5, 7.5 | 7.9 | 8.0 | 10, met |
+| The same: cores | 9.1 | 5.9, 6.2 | 8.7 | 5.6 | |
+| The same in three regions: read p99, ms | not run | 16.7 | not run | 11.2 | 10, missed |
 
 A p99 is the mean of those of each second. The transactions are those of `load --write-rate 100000 --read-rate 10000 --keys 1000000`, whose checkouts add
 10,000 reads a second.
