@@ -64,7 +64,11 @@ func (a *api) serveWatch(c *connection, query []byte) error {
 	defer opened.Close()
 	c.flushOutput()
 	update, err := opened.ReadUpdate(c.ctx, rowwatch.MaxInterval)
-	if err != nil {
+	if c.ctx.Err() != nil {
+		// An EventSource reconnects after a lost connection, and after no reply with an error.
+		c.isClosing = true
+		return nil
+	} else if err != nil {
 		return err
 	}
 	events := c.beginEvents(&request, arrivedAt)

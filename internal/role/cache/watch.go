@@ -34,6 +34,8 @@ type rowWatch struct {
 	// hasBacklog says that the queue has events above the position of another feed, for which no signal follows.
 	hasBacklog bool
 	load       watchLoad
+	// pageRows is zero, or the limit of a page after a shortage of tokens.
+	pageRows int
 	// releaseLoadSlot is nil except during a large load.
 	releaseLoadSlot func()
 	awaitsLoadSlot  bool

@@ -24,6 +24,7 @@ const (
 	loadSlotLease         = time.Second
 	// A read has watchReadKeys keys, or minWatchReadKeys, which fit at any size.
 	watchReadKeys, minWatchReadKeys = 64, 8
+	minPageRows                     = 16
 	// rowOverheadBytes makes the limits count the work for a small row.
 	rowOverheadBytes = 64
 )
@@ -110,6 +111,7 @@ func (w *rowWatch) continueLoad(ctx context.Context) *lookup.Answer {
 		_ = registry.loadLimiter.WaitN(ctx, min(l.byteCount-startBytes, maxUpdateBytes)) // The caller checks ctx.
 	}
 	if l.isComplete() {
+		w.pageRows = 0
 		w.endLargeLoad()
 	}
 	return nil
@@ -131,6 +133,9 @@ func (w *rowWatch) loadNextPart(ctx context.Context) *lookup.Answer {
 		// The load can turn out to be large, and is then discarded until its turn.
 		batch.Range.Limit, batch.Range.MaxBytes = maxSmallLoadBytes/rowOverheadBytes/2, maxSmallLoadBytes
 	}
+	if w.pageRows != 0 {
+		batch.Range.Limit = min(batch.Range.Limit, w.pageRows)
+	}
 	batch.AddKey(target.storedKey, l.floor)
 	if target.route.isComputed {
 		batch.InputsOf = target.route.Name
@@ -139,6 +144,13 @@ func (w *rowWatch) loadNextPart(ctx context.Context) *lookup.Answer {
 	}
 	lookup.Read(ctx, w.cache, batch)
 	answer := &batch.Items[0].Answer
+	// A current stream turns the code of a missing token into that of a value that was not fetched.
+	mayLackTokens := answer.Code == lookup.CodeNoToken || answer.Code == lookup.CodeUnavailable
+	if answer.State == lookup.StateRefused && mayLackTokens && batch.Range.Limit > minPageRows {
+		// An escalation takes a token for each row of its limit, and a source member can have fewer in all.
+		w.pageRows = max(batch.Range.Limit/4, minPageRows)
+		return nil
+	}
 	if answer.State != lookup.StateAnswered {
 		w.failedTargetIndex = target.index
 		return answer
