@@ -171,12 +171,12 @@ func (r *testReplica) read(floor freshness.CommitIndex, keys ...[]byte) []lookup
 }
 
 // countFreshKeys requires that each answer is the source's state at its as-of, with an age that is
-// not too small while the source runs, and counts those younger than 100 ms. Below a head, watermarks are that far
-// apart, so the limit also includes their transfer.
+// not too small while the source runs, and counts those younger than 100 ms. Below a head, a replica gets the first
+// watermark of each 100 ms, so the limit also includes one commitInterval and the transfers.
 func (r *testReplica) countFreshKeys() (freshCount int) {
 	maxAge := 100 * time.Millisecond
 	if !r.env.Self.IsHead {
-		maxAge += 10 * time.Millisecond
+		maxAge += commitInterval + 10*time.Millisecond
 	}
 	var keys [][]byte
 	for keyIndex := range testKeyCount {
