@@ -155,11 +155,13 @@ func (r *Router) fetchDescription(ctx context.Context) error {
 		}
 	}()
 	for startedCount, replyCount := 0, 0; len(failures)+replyCount < len(peers); {
-		var staggerEnded <-chan time.Time
+		var staggerEnded <-chan struct{}
 		if startedCount < len(peers) {
 			go func(peer *routing.Peer) { replies <- r.describeCluster(ctx, peer, knownTag) }(peers[startedCount])
 			startedCount++
-			staggerEnded = time.After(stagger)
+			staggerCtx, cancelStagger := r.endpoint.Stalls.WithTimeout(context.Background(), stagger)
+			defer cancelStagger()
+			staggerEnded = staggerCtx.Done()
 		}
 		select {
 		case <-staggerEnded:
@@ -178,7 +180,7 @@ func (r *Router) fetchDescription(ctx context.Context) error {
 				}
 			}
 			r.settingsMoment.Store(max(r.settingsMoment.Load(), uint64(reply.moment)))
-			if knownTag == "" || reply.moment.ComputeAge(r.clock.Now()) <= maxSettingsAge {
+			if knownTag == "" || r.hasRecentSettings(&reply, requestedAt) {
 				searchEnded = nil
 				return nil
 			}
@@ -194,6 +196,13 @@ func (r *Router) fetchDescription(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("%w: no cache answered: %w", ErrUnavailable, errors.Join(failures...))
+}
+
+// hasRecentSettings omits the stalls of this process since requestedAt, which would age every cache's reply.
+func (r *Router) hasRecentSettings(reply *describeReply, requestedAt clock.Time) bool {
+	now := r.clock.Now()
+	elapsed := now.Sub(requestedAt)
+	return reply.moment.ComputeAge(now) <= maxSettingsAge+elapsed-r.endpoint.Stalls.DiscountStalls(elapsed)
 }
 
 func (r *Router) describeCluster(ctx context.Context, peer *routing.Peer, knownTag string) describeReply {

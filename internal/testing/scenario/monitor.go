@@ -19,7 +19,6 @@ const (
 	metricStartTime       = "process_start_time_seconds"
 	metricCPU             = "process_cpu_seconds_total"
 	metricMemory          = "process_resident_memory_bytes"
-	metricOpenFiles       = "process_open_fds"
 	metricBypassBytes     = "freshpath_source_bypass_bytes_total"
 	metricPeakEscalations = "freshpath_source_peak_escalations"
 	metricRefilledEntries = "freshpath_cache_refilled_entries_total"
@@ -35,7 +34,7 @@ const (
 var (
 	counterNames = []string{metricCPU, metricBypassBytes, metricHits, metricMisses, metricFetchedKeys, metricEvictions, metricUncoveredFills, metricRefilledEntries, metricSnapshots}
 	scrapedNames = append([]string{
-		metricSubscribers, metricStartTime, metricMemory, metricOpenFiles, metricEntries, metricPeakEscalations,
+		metricSubscribers, metricStartTime, metricMemory, metricEntries, metricPeakEscalations,
 	}, counterNames...)
 )
 

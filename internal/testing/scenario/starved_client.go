@@ -27,9 +27,12 @@ func runStarvedClient(r *run) {
 	runTime := time.Duration(float64(starvationPeriod) * min(1, calmCPU.Seconds()/calmDuration.Seconds()) / 3)
 	r.reportValue("starved process: share of a core", runTime.Seconds()/starvationPeriod.Seconds(), formatShare)
 	var starved *phase
+	var addedFileCount int
 	recoveredAt := calmDuration + starvationDuration + recoveryDuration
 	intervals, _ := r.runClientProcess(recoveredAt+calmDuration, func(process *os.Process) {
 		r.sleep(calmDuration)
+		calmFileCount := r.countOpenFiles(process)
+		defer func() { addedFileCount = r.countOpenFiles(process) - calmFileCount }()
 		starved = r.measure(func() {
 			for range starvationDuration / starvationPeriod {
 				r.require(process.Signal(syscall.SIGSTOP))
@@ -53,10 +56,17 @@ func runStarvedClient(r *run) {
 	goodput := float64(freshCount) / starvationDuration.Seconds()
 	r.expectAtLeast("starved process: goodput / offered", goodput/starvedReadRate, 0.25, formatShare)
 	r.expectAtMost("starved process: refusals from 3 s after", float64(laterRefusedCount), 0, formatCount)
-	r.expectAtMost("new connections to caches, for each starved client",
-		starved.computeGrowth(metricOpenFiles, roleCache)/starvedClientCount, 1, formatNumber)
+	r.expectAtMost("starved process: new connections for each client",
+		float64(addedFileCount)/starvedClientCount, 1, formatNumber)
 	r.expectTargetFreshShare("other clients", starved.Interval)
 	r.expectAtMost("keys read in other regions", r.computeRemoteShare(starved), 0.01, formatShare)
+}
+
+// countOpenFiles requires Linux.
+func (r *run) countOpenFiles(process *os.Process) int {
+	entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", process.Pid))
+	r.require(err)
+	return len(entries)
 }
 
 // runClientProcess offers reads from a process with one processor, and calls script when they start.
