@@ -131,10 +131,10 @@ func (h *hedger) advance(ctx context.Context) (isEnded bool) {
 	return h.recordOutcome(&next)
 }
 
-// retryAfterRedial reports whether it has started an attempt at a local peer that has returned since its last dial. A
-// client does not, because thousands of them would multiply their dials in an outage.
+// retryAfterRedial reports whether it has started an attempt at a local peer that has returned since its last dial.
+// It runs only once no peer of any region is left.
 func (h *hedger) retryAfterRedial(ctx context.Context, timeout time.Duration) bool {
-	if h.hasRedialed || h.replyCount > 0 || h.options.RequiresFresh || !errors.Is(h.failure, wire.ErrNotSent) {
+	if h.hasRedialed || h.replyCount > 0 || !errors.Is(h.failure, wire.ErrNotSent) {
 		return false
 	}
 	h.hasRedialed = true
