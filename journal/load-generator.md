@@ -60,6 +60,8 @@ That was not enough. In a collapse the goroutines wait for replies that nobody h
 
 The bound also hides a collapse that the client library would cause in a real application. A phase with a high lateness is therefore no evidence for the system.
 
+A generator whose hypervisor withholds its processors never uses 90% of them. [small-fleet.md](small-fleet.md) has the bound for that case.
+
 ## Sessions that wrote
 In a lag of every stream, a session that has written a path needs an escalation to read it. Scenarios moved those reads to another series for a set time after the write,
 which hid them from the path's total and needed the lag as a parameter. Each path now tallies its reads by the second of the session's last write, so any phase can subtract

@@ -35,3 +35,59 @@ P1, P2, P3, P5 and P6 held in 359 M answers and 1.1 M commits. P4 failed: 65 rea
 **The failure is in the client, and it sustains itself.** Once a generator was short of processor time, its clients took their own delay for the caches', hedged, dialed every
 cache of every region, and timed those dials out. A third of such a generator's time was dials and handshakes, a fifth hedging, and a fifth the collector's work on waiting goroutines.
 One generator opened 335,000 connections in three runs, where 7,000 suffice.
+
+## The causes, reproduced on four cores
+30 TLS caches in three regions ran on three cores. A generator of 17 clients, with 3,000 reads/s, needed about a quarter of the fourth. For 15 s it was stopped and continued in random cycles of about 400 ms.
+Unless a row says otherwise, each figure is from one run, and runs of one binary differ widely.
+
+| change, added to those above it | share of a core | fresh while starved | connections, from 170 | slowest second's p99 |
+| --- | --- | --- | --- | --- |
+| None | 20% | 29%, and under 2% in the worst seconds | 550 | 9.0 s |
+| Hedges, silence, pings and dials omit the process's own stalls | 20% | 59% | 500 | 8.3 s |
+| A refusal while the run queue is long, later replaced | 20% | 100% | 173 | 1.3 s |
+| The generator starts no request while its run queue is long | 20%, 15% | 58%, 57% | 510, 490 | 4.8 s, 5.8 s |
+| A cache counts no delay of a sender as its own queue | 15% | 75% | 178 | 3.6 s |
+| All changes, three runs | 15% | 89%, 99.7%, 80% | 201, 175, 206 | 4.9 s, 3.5 s, 5.6 s |
+| The old generator in turns with those, on the new nodes | 15% | 32%, 19%, 24% | 513, 648, 584 | 10.4 s, 13.1 s, 12.1 s |
+
+The third and fourth rows show two stable states rather than the effect of those changes. The next cause decided between them.
+
+**A starved client made idle caches shed.** A log of the callers of each dial showed that nearly all came from diversion: the caches themselves reported an excess of over a half.
+A cache dated a read by the client's send time, bounded only by its own last read of that socket. Time that the read had spent in the client's output, or in the network, thus counted as the cache's queue.
+Now a client stamps each write once, and the cache aligns the last stamp in its input with the kernel's timestamp. Several writes that the network delivers together still count with their spread.
+Inferred: this is why all 18 generators saw refusals at 72 to 77 s, 93 s and 345 s, seconds after one of them had starved. The replicas of regions b and c shed nothing. Region a's counters were lost in its restart.
+
+**Own stalls.** A probe sleeps for 5 ms and then passes the run queue. It runs only after an overdue call, and each late wakeup is an interval that failure detectors subtract.
+It replaces the three punctual timers before an optional dial. Those passed between two pauses, and in a lost region they would delay the dials that are needed.
+
+**The collector's fifth** was no select. In Go 1.26, shrinking the stack of a goroutine that waits for a mutex walks the list of all later waiters. The profile's most contended mutex was that of the name resolver.
+
+**A lost region** sent all of its reads to the nearest other, and the excess then swung between the two. Its clients now draw a region for each read, so half of them pay the longer round trip.
+In the model, at 60% load in each region:
+
+| | answered in the first 2 s | in the next 3 s |
+| --- | --- | --- |
+| The nearest region, with 2 and 10 caches | 95.5%, 97.0% | 98.1%, 98.8% |
+| The same, with diversion to only one sibling, 10 caches | 96.7% | 98.3% |
+| Both regions, with 2 and 6 caches | 100% | 100% |
+
+With real processes, 17 clients lost their region at 4,000 reads/s without a refusal, but their 340 handshakes delayed the generator by 1.2 s.
+Each client also redialed each dead cache ten times a second. That now backs off to once a second, and a read that has no cache left dials at once. Neither was timed.
+
+**A cache machine that stalls.** Three of ten caches that ran for 40% of each 600 ms cost no refusal at 5,500 reads/s, at a p99 of 124 ms. The model showed none before the changes either.
+The fleet's refusals were not retried, though, which happens only if the refuser reports no excess or every other cache reports some. A shed read now goes to any cache that neither sheds nor moves half of its reads. No gain was measured.
+
+**An application with a goroutine for each request** has no bound like the generator's. One client got 15,000 reads/s, which need about 40% of a core:
+
+| | share of a core | answered while starved | slowest read | afterwards |
+| --- | --- | --- | --- | --- |
+| Before | 14% | 1% | 18 s | 0.1% answered 8 s later |
+| Refuse all reads while the run queue exceeds 800 ms | 14% | 2% | 13 s | Recovered in 4 s |
+| Keep 512 reads open for each processor | 14%, 25% | 2%, 36% | 5.1 s, 2.5 s | Recovered in about 1 s |
+
+## What remains
+- That application does not get its proportional goodput. Starting its goroutines and refusing them took about 10 µs each, a third of a read.
+- `scenario starved-client`, at a third of the CPU time, had 34%, 22%, 18% and 10% of its reads fresh against a target of 25%; the old generator had 2%. Its process opened 2.45 connections for each client, against a target of 1 and 13 before.
+  The cause of those is not known.
+- 167 clients on one core were 100% fresh at 5,500 reads/s. With 40% of that core they were 43% fresh and opened 6% more connections. Their handshakes after the loss of a region were not measured.
+- A limit of concurrent dials was not built, because dials to a lost region would hold its slots. TLS resumption still performs the key exchange.

@@ -65,17 +65,17 @@ func (n *fakeNode) ReadPending(ctx context.Context, batch *lookup.Batch) {
 
 // startNodes returns two nodes and a function that reads one key from them, the first preferred.
 func startNodes(t *testing.T) (first, second *fakeNode, readKey func(floor freshness.CommitIndex) (lookup.Answer, time.Duration)) {
-	return startMonitoredNodes(t, nil)
+	return startNodesForReader(t, nil, false)
 }
 
-// startMonitoredNodes is startNodes for a reader whose stalls are recorded.
-func startMonitoredNodes(t *testing.T, stalls *watch.StallMonitor) (
+// startNodesForReader is startNodes with the reader's StallMonitor and ReadOptions.RequiresFresh.
+func startNodesForReader(t *testing.T, stalls *watch.StallMonitor, requiresFresh bool) (
 	first, second *fakeNode, readKey func(floor freshness.CommitIndex) (lookup.Answer, time.Duration),
 ) {
 	network := simnet.New()
 	pool := routing.NewPool(&wire.Endpoint{Network: network, Stalls: stalls}, wire.ServiceRead, clock.NewRuntime())
 	t.Cleanup(pool.Close)
-	options := &routing.ReadOptions{HedgeDelay: hedgeDelay, Timeout: time.Second, MaxReplies: 2}
+	options := &routing.ReadOptions{HedgeDelay: hedgeDelay, Timeout: time.Second, MaxReplies: 2, RequiresFresh: requiresFresh}
 	first, second = &fakeNode{name: "first"}, &fakeNode{name: "second"}
 	for _, node := range []*fakeNode{first, second} {
 		node.asOf.Store(10)
@@ -114,8 +114,13 @@ func TestReadHedgesEjectsAndReadmitsSlowPeer(t *testing.T) {
 }
 
 func TestReadRedialsNodeThatHasReturned(t *testing.T) {
+	t.Run("of a node", func(t *testing.T) { checkRedial(t, false) })
+	t.Run("of a client", func(t *testing.T) { checkRedial(t, true) })
+}
+
+func checkRedial(t *testing.T, requiresFresh bool) {
 	synctest.Test(t, func(t *testing.T) {
-		first, second, readKey := startNodes(t)
+		first, second, readKey := startNodesForReader(t, nil, requiresFresh)
 		first.stop()
 		for downtime := range 10 {
 			second.stop()
@@ -363,7 +368,7 @@ func TestWarmingPeerGetsNoHedges(t *testing.T) {
 func TestStallsOfTheReaderCauseNoHedgeOrEjection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stalls := new(watch.StallMonitor)
-		first, second, readKey := startMonitoredNodes(t, stalls)
+		first, second, readKey := startNodesForReader(t, stalls, false)
 		readKey(0)
 		// The replies are late only because the reader is stalled.
 		first.delay.Store(int64(500 * time.Millisecond))
