@@ -31,6 +31,10 @@ func (r *generatorRun) generateLoad(ctx context.Context, historyOutput io.Writer
 	if err != nil {
 		return err
 	}
+	if cfg.Postgres != nil && (r.Catalog || historyOutput != nil) {
+		return errors.New("the source is PostgreSQL, which is written only through SQL, and the catalog and the history " +
+			"need commits; for a read-only run, pass --no-catalog --no-check --write-rate 0, and omit --history")
+	}
 	if r.timeline, err = workload.CreateTimelineFile(r.Timeline); err != nil {
 		return err
 	}

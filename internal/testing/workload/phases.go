@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/testing/history"
 )
@@ -223,11 +224,12 @@ func (w *worker) readWithRetries(ctx context.Context, keys []string) error {
 	})
 }
 
+// retryUntilTimeout does not retry an error that the request itself causes.
 func retryUntilTimeout(ctx context.Context, attempt func() error) error {
 	for start := time.Now(); ; {
 		err := attempt()
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, freshpath.ErrInvalid) || errors.Is(err, freshpath.ErrUnauthorized) {
+			return err
 		}
 		if time.Since(start) >= retryTimeout {
 			return fmt.Errorf("still failing after %v: %w", retryTimeout, err)
