@@ -1,6 +1,7 @@
 package manual
 
 import (
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 )
+
+var rootDirectory = flag.String("root", "../..", "directory whose links are checked, such as an unpacked release")
 
 var (
 	codeBlockPattern = regexp.MustCompile("(?s)```.*?```")
@@ -76,7 +79,7 @@ func listBrokenLinks(t *testing.T, repository fs.FS) (brokenLinks []string) {
 }
 
 func TestLinksResolve(t *testing.T) {
-	require.Empty(t, listBrokenLinks(t, os.DirFS("../..")))
+	require.Empty(t, listBrokenLinks(t, os.DirFS(*rootDirectory)))
 }
 
 func TestBrokenLinksAreFound(t *testing.T) {
