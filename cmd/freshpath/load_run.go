@@ -31,9 +31,10 @@ func (r *generatorRun) generateLoad(ctx context.Context, historyOutput io.Writer
 	if err != nil {
 		return err
 	}
-	if cfg.Postgres != nil && (r.Catalog || historyOutput != nil) {
-		return errors.New("the source is PostgreSQL, which is written only through SQL, and the catalog and the history " +
-			"need commits; for a read-only run, pass --no-catalog --no-check --write-rate 0, and omit --history")
+	isReadOnly := cfg.Postgres != nil
+	if isReadOnly && (r.Catalog || r.Check || r.WriteRate > 0 || r.FeedRate > 0) {
+		return errors.New("the source is PostgreSQL, which is written only through SQL; " +
+			"for a read-only run, pass --no-catalog --no-check --write-rate 0, and no --feed-rate")
 	}
 	if r.timeline, err = workload.CreateTimelineFile(r.Timeline); err != nil {
 		return err
@@ -71,7 +72,7 @@ func (r *generatorRun) generateLoad(ctx context.Context, historyOutput io.Writer
 	if err := r.loadCatalog(ctx, options.Catalog); err != nil {
 		return err
 	}
-	if err := r.offerLoad(ctx); err != nil || !r.Check && r.History == "" {
+	if err := r.offerLoad(ctx); err != nil || isReadOnly || !r.Check && r.History == "" {
 		return err
 	}
 	return r.driver.ReadBack(ctx)

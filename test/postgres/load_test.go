@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -21,12 +22,12 @@ func TestLoadCommandOnlyReads(t *testing.T) {
 			"--read-rate 50 --write-rate 0 --address "+manifest.ListRESPAddresses("")[0]+" "+flags)...)
 	}
 	sourceFlag := " --source-address " + manifest.SelectNodes("source", "")[0].HTTPAddress
-	for _, flags := range []string{"--no-catalog", "--no-check"} {
+	for _, flags := range []string{"--no-catalog", "--no-check", "--no-catalog --no-check --write-rate 1"} {
 		output, exitCode := runLoad(flags + sourceFlag)
 		require.NotZero(t, exitCode, output)
 		require.Contains(t, output, "pass --no-catalog --no-check --write-rate 0")
 	}
-	output, exitCode := runLoad("--no-catalog --no-check" + sourceFlag)
+	output, exitCode := runLoad("--no-catalog --no-check --history " + filepath.Join(t.TempDir(), "history") + sourceFlag)
 	require.Zero(t, exitCode, output)
 	require.Contains(t, output, "read:all")
 
