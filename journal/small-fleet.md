@@ -85,6 +85,9 @@ The fleet's refusals were not retried, though, which happens only if the refuser
 | Refuse all reads while the run queue exceeds 800 ms | 14% | 2% | 13 s | Recovered in 4 s |
 | Keep 512 reads open for each processor | 14%, 25% | 2%, 36% | 5.1 s, 2.5 s | Recovered in about 1 s |
 
+**These runs had three times their stated clients.** `load` started `--client-count` clients for each `--address`, and each generator had three of one region. The caches counted 8,941 connections, and 501 clients
+of 60 caches exceeded a generator's 20,000 descriptors, which first looked like a leak. With `--region`, the addresses are now the seeds of one set of clients.
+
 ## What remains
 - That application does not get its proportional goodput. Starting its goroutines and refusing them took about 10 µs each, a third of a read.
 - `scenario starved-client`, at a third of the CPU time, had 34%, 22%, 18% and 10% of its reads fresh against a target of 25%; the old generator had 2%. Its process opened 2.45 connections for each client, against a target of 1 and 13 before.

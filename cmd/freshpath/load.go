@@ -39,7 +39,7 @@ type loadCommand struct {
 	WideReadShare float64             `help:"Share of the reads, from 0 to 1, whose keys are of several stores and tables."`
 	PageShare     float64             `help:"Share of the reads, from 0 to 1, that are up to three pages of a range."`
 	Sessions      int                 `default:"10000" help:"Shopper sessions."`
-	ClientCount   int                 `default:"1" help:"Independent clients in each region, which share its sessions."`
+	ClientCount   int                 `default:"1" help:"Independent clients in each region, which share its sessions. Without --region, each --address is a region."`
 	Seed          uint64              `default:"1" help:"Seed of the arrivals and keys."`
 	SamplePeriod  time.Duration       `default:"50ms" help:"Time between samples of a source's escalation counter."`
 
@@ -149,6 +149,17 @@ func (c *loadCommand) findLocalTarget(ctx context.Context) (workload.Target, err
 }
 
 // findTarget gives each --address a client of its own, which prefers that cache's region.
+// listRegionOptions takes each address for a region of its own, unless --region is set.
+func (c *loadCommand) listRegionOptions(addresses []string) (regions []freshpath.Options) {
+	if c.Region != "" {
+		return []freshpath.Options{{Addresses: addresses, Region: c.Region}}
+	}
+	for _, address := range addresses {
+		regions = append(regions, freshpath.Options{Addresses: []string{address}})
+	}
+	return regions
+}
+
 func (c *loadCommand) findTarget(ctx context.Context) (target workload.Target, cfg *config.Config, err error) {
 	addresses, err := c.listCacheAddresses()
 	if err != nil {
@@ -159,10 +170,7 @@ func (c *loadCommand) findTarget(ctx context.Context) (target workload.Target, c
 			return target, nil, err
 		}
 	} else {
-		for _, address := range addresses {
-			target.Regions = append(target.Regions, freshpath.Options{Addresses: []string{address}, Region: c.Region})
-		}
-		target.SourceAddresses = c.SourceAddress
+		target.Regions, target.SourceAddresses = c.listRegionOptions(addresses), c.SourceAddress
 	}
 	if c.Config != "" || len(target.SourceAddresses) == 0 {
 		cfg, err = config.LoadStored(c.Config)
