@@ -24,7 +24,17 @@ The simulation's negative control `omitted-page-rows` is caught at seed 5.
 ## What remains
 
 - Key reads were timed at b4057f35 and e81f786e, alternately, on a busy machine. The median ratio of their times was 0.85 to 1.05 for a cache hit, 1.01 to 1.03 for `GET`, `MGET` and `FMGET`, and 1.12 for `FGET`, whose
-  lowest times differ by 3%. None of these commands allocates. A series in a fixed order gave 1.09 to 1.20, so a quiet machine must settle whether they are slower.
+  lowest times differ by 3%. None of these commands allocates. A series in a fixed order gave 1.09 to 1.20, so times could not settle whether they were slower.
+  Instruction counts did: `BenchmarkHits` under `valgrind --tool=cachegrind`, as the difference of 2,010 and 10 iterations, since the VM has no hardware counters.
+
+  | instructions for 32 keys | f7ede2a7 | with ranges | corrected | cause |
+  | --- | --- | --- | --- | --- |
+  | `FGET` | 90,423 | 94,469 | 90,116 | `batchOptions` held a `Range`, so each command copied and compared it in memory: 90 a command. |
+  | `FMGET` | 27,727 | 28,492 | 27,574 | The stamp that keys share with pages was not inlined: 19 a key. It now caches its options too. |
+  | `GET` | 19,125 | 19,401 | 19,172 | `HasOtherDefinition` scans the batch: 8 a key. It stays, since a flag would need every `Reader` to set it. |
+  | `MGET` | 18,192 | 18,325 | 18,182 | The same. |
+
+  A cache hit takes 2,351 and 2,382 instructions alone, and 981 and 980 a key in a batch of 32. An HTTP `GET` takes 20,109 and 20,192, and a call of the Go client's protocol 14,558 and 14,025.
 - A page of a table whose status alters rows, as during `ADD COLUMN`, takes the store's lock.
 - A partition over 32 MiB is never complete in a cache, so each of its pages is a fill.
 - Pipelined `FRANGE` commands with different cursors are separate batches.

@@ -167,6 +167,9 @@ func TestResultsIncludeMaxStaleOnRequest(t *testing.T) {
 			FGET price:a => [fresh 1 2 2 4720 280]
 			FGET stock:a WITHMAXSTALE BUDGET 1000 => [degraded 2 2 2 4720 0 3600000]
 			FGET price:a WITHMAXSTALE BUDGET 1000 => [refused budget_exceeded freshness budget exceeded: age=4.719s budget=1s 0 0 0 0]`)
+		withMaxStale, plain := "[fresh 2 2 2 4720 25280 3600000]", "[fresh 2 2 2 4720 25280]"
+		require.Equal(t, []string{withMaxStale, plain, withMaxStale},
+			c.runCommands("FGET stock:a WITHMAXSTALE", "FGET stock:a", "FGET stock:a WITHMAXSTALE"))
 	})
 }
 

@@ -131,23 +131,26 @@ func (j *job) release() {
 	jobPool.Put(j)
 }
 
-// batchOptions are equal for all reads of a job.
+// batchOptions are equal for all reads of a job, as is Batch.Range. Each command copies and compares them, and the
+// compiler keeps a struct in registers only up to four fields.
 type batchOptions struct {
 	budget        time.Duration
 	requiresFresh bool
 	scope         lookup.Scope
-	selected      lookup.Range
+	isRange       bool
 }
 
 // sessionOptions are those of GET, MGET and the like.
 var sessionOptions = batchOptions{requiresFresh: true, scope: lookup.ScopeBaseTables}
 
 func getBatchOptions(batch *lookup.Batch) batchOptions {
-	return batchOptions{budget: batch.Budget, requiresFresh: batch.RequiresFresh, scope: batch.Scope, selected: batch.Range}
+	return batchOptions{
+		budget: batch.Budget, requiresFresh: batch.RequiresFresh, scope: batch.Scope, isRange: batch.Range.IsSet(),
+	}
 }
 
 func (o batchOptions) applyTo(batch *lookup.Batch) {
-	batch.Budget, batch.RequiresFresh, batch.Scope, batch.Range = o.budget, o.requiresFresh, o.scope, o.selected
+	batch.Budget, batch.RequiresFresh, batch.Scope = o.budget, o.requiresFresh, o.scope
 }
 
 // mergeWith returns options that serve the reads of both.

@@ -38,7 +38,10 @@ func executeFRange(c *connection, arguments [][]byte) error {
 		if err != nil {
 			return err
 		}
-		options.selected = request.Range
+		options.isRange = true
+		if batch := &c.openJob().Batch; len(batch.Items) > 0 && batch.Range != request.Range {
+			c.dispatchJob()
+		}
 		// The next job can have a later configuration.
 		if j := c.openReadJob(1, options.batchOptions); j.Catalog == catalog {
 			added := options.newCommand(kindFRange, c.isRESP3)
@@ -101,7 +104,10 @@ func (w *replyWriter) appendPage(j *job, c *command, now clock.Time) (freshCount
 		} else {
 			data = appendNull(data, c.isRESP3)
 		}
-		data = path.appendStamp(data, c, &item.Answer)
+		if !path.hasStamp(c, item.AsOf) {
+			path.encodeStamp(c, item.AsOf)
+		}
+		data = append(data, path.stamp...)
 	}
 	if output.data = data; path.Status != freshness.StatusFresh {
 		return 0

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/vectors"
 )
 
@@ -41,5 +43,26 @@ func TestInvalidRangeCommandsNameTheirCause(t *testing.T) {
 			require.Contains(t, c.runCommand(command), expected)
 		}
 		require.Contains(t, c.runCommands("MULTI", "FRANGE order:{u1}:", "EXEC")[1], "not allowed inside MULTI")
+	})
+}
+
+// rangeEchoReader refuses each item, with the Range of its batch as the reason.
+type rangeEchoReader struct{ lookup.Reader }
+
+func (rangeEchoReader) ReadResident(batch *lookup.Batch) bool {
+	batch.RefusePending(fmt.Sprintf("limit=%d reverse=%v", batch.Range.Limit, batch.Range.IsReverse))
+	return true
+}
+
+func TestPipelinedReadsKeepTheirOwnRange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, simnet.New(), 1, func(s *Server) { s.service.Reader = rangeEchoReader{} })
+		replies := f.dialClient().runCommands("FGET order:{u1}:1", "FRANGE order:{u1}: LIMIT 2", "FRANGE order:{u1}: LIMIT 3",
+			"FRANGE order:{u1}: LIMIT 3 REVERSE", "FGET order:{u1}:1", "FRANGE order:{u1}: LIMIT 4", "GET order:{u1}:1")
+		for i, expected := range []string{
+			"limit=0", "limit=2", "limit=3 reverse=false", "limit=3 reverse=true", "limit=0", "limit=4", "limit=0",
+		} {
+			require.Contains(t, replies[i], expected)
+		}
 	})
 }

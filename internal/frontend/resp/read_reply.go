@@ -15,10 +15,11 @@ import (
 type pathOutput struct {
 	// Label is that of the path's previous answer.
 	service.Label
-	// stamp holds the last three integers of a result with Label whose as-of is asOf. It is empty until needed.
-	stamp     []byte
-	asOf      freshness.CommitIndex
-	keyCounts service.KeyCounts
+	// stamp holds a result with Label from its as-of on, for the next three fields. It is empty until needed.
+	stamp                            []byte
+	asOf                             freshness.CommitIndex
+	hasTextIndexes, includesMaxStale bool
+	keyCounts                        service.KeyCounts
 }
 
 // encodeGets makes the replies of the next GET commands, as far as they are fresh and at their floor.
@@ -191,7 +192,10 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 			continue
 		}
 		data = appendNumber(data, selectIndexMarker(uint64(answer.Version), c.hasTextIndexes), uint64(answer.Version))
-		data = path.appendStamp(data, c, answer)
+		if !path.hasStamp(c, answer.AsOf) {
+			path.encodeStamp(c, answer.AsOf)
+		}
+		data = append(data, path.stamp...)
 	}
 	if c.isPacked {
 		data = appendBulk(data, labels)
@@ -214,19 +218,6 @@ func appendResultStart(data []byte, c *command, status freshness.Status) []byte 
 	return append(append(data, '*', elementCount), "\r\n$5\r\nfresh\r\n"...)
 }
 
-// appendStamp appends the elements of a result from its as-of on.
-func (p *pathOutput) appendStamp(data []byte, c *command, answer *lookup.Answer) []byte {
-	if len(p.stamp) == 0 || p.asOf != answer.AsOf {
-		p.encodeStamp(answer.AsOf)
-	}
-	data = append(data, p.stamp...)
-	data[len(data)-len(p.stamp)] = selectIndexMarker(uint64(answer.AsOf), c.hasTextIndexes)
-	if c.includesMaxStale {
-		data = appendNumber(data, ':', uint64(answer.Limits.MaxStale.Milliseconds()))
-	}
-	return data
-}
-
 // describeRefusal returns the reason of a refusal, whose first word is its lookup.Code.
 func describeRefusal(answer *lookup.Answer, age time.Duration) string {
 	return answer.GetRefusalCode().String() + " " + answer.DescribeRefusal(age)
@@ -247,11 +238,20 @@ func appendShedResults(data []byte, resultCount int) []byte {
 	return data
 }
 
-func (p *pathOutput) encodeStamp(asOf freshness.CommitIndex) {
-	p.asOf = asOf
-	p.stamp = appendNumber(p.stamp[:0], ':', uint64(asOf))
+// hasStamp reports whether stamp ends a result of c whose as-of is asOf.
+func (p *pathOutput) hasStamp(c *command, asOf freshness.CommitIndex) bool {
+	return len(p.stamp) > 0 && p.asOf == asOf &&
+		p.hasTextIndexes == c.hasTextIndexes && p.includesMaxStale == c.includesMaxStale
+}
+
+func (p *pathOutput) encodeStamp(c *command, asOf freshness.CommitIndex) {
+	p.asOf, p.hasTextIndexes, p.includesMaxStale = asOf, c.hasTextIndexes, c.includesMaxStale
+	p.stamp = appendNumber(p.stamp[:0], selectIndexMarker(uint64(asOf), c.hasTextIndexes), uint64(asOf))
 	p.stamp = appendNumber(p.stamp, ':', uint64(p.GetAgeMilliseconds()))
 	p.stamp = appendNumber(p.stamp, ':', uint64(p.GetTTLMilliseconds()))
+	if c.includesMaxStale {
+		p.stamp = appendNumber(p.stamp, ':', uint64(p.Limits.MaxStale.Milliseconds()))
+	}
 }
 
 // finishIrregularRead handles a read with a key that is not fresh or is below the floor. The reply

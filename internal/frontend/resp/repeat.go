@@ -92,7 +92,8 @@ func (r *repeater) repeatReads(c *connection, jobs []*job) {
 // collectKeys follows the commands that are ready, with the floors that each would have.
 func (r *repeater) collectKeys(jobs []*job, floors service.PathFloors, now clock.Time) {
 	for _, j := range jobs {
-		if j.isReading.Load() || len(j.Batch.Items) > 0 && getBatchOptions(&j.Batch) != getBatchOptions(&r.Batch) {
+		if j.isReading.Load() || len(j.Batch.Items) > 0 &&
+			(getBatchOptions(&j.Batch) != getBatchOptions(&r.Batch) || j.Batch.Range != r.Batch.Range) {
 			return
 		}
 		for i := j.encodedCount; i < len(j.commands); i++ {
