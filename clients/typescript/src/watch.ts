@@ -15,6 +15,8 @@ const [maxSilenceMs, silenceMarginMs] = [1000, 400];
 const [minStaleMs, maxStaleMs] = [1000, 30_000];
 // The clock is probed after probeBudgetCount budgets, because drift adds to every age since the last probe.
 const [probeBudgetCount, maxProbeIntervalMs] = [10, 10_000];
+// The delay of a stream's request adds to every age until the first probe, which is immediate after a slower reply.
+const slowReplyMs = 100;
 // A timer takes no longer delay.
 const maxDelayMs = 2 ** 31 - 1;
 
@@ -157,7 +159,7 @@ export class Watch {
   /** Returns if the stream ends, or has not been fresh for too long. */
   async #followStream(url: string, stream: ClockReading, reply: IncomingMessage): Promise<void> {
     const [pending, probes, ended] = [new Changes().replaceAll(), [] as ClockReading[], new AbortController()];
-    this.#probeClock(url, probes, ended.signal).catch(() => undefined);
+    this.#probeClock(url, stream, probes, ended.signal).catch(() => undefined);
     let staleSince: number | undefined;
     try {
       for await (const events of readEvents(reply)) {
@@ -200,8 +202,8 @@ export class Watch {
   }
 
   /** Rejects once signal is aborted. A failed probe is left to the stream's own timeout. */
-  async #probeClock(url: string, probes: ClockReading[], signal: AbortSignal): Promise<never> {
-    for (let intervalMs = maxSilenceMs; ; ) {
+  async #probeClock(url: string, stream: ClockReading, probes: ClockReading[], signal: AbortSignal): Promise<never> {
+    for (let intervalMs = stream.measureMs() > slowReplyMs ? 0 : maxSilenceMs; ; ) {
       await sleep(intervalMs, undefined, { signal });
       const [reading, reply] = await sendRequest(this.options, `${url}/v1/watch/clock`, signal).catch(() => []);
       reply?.destroy();

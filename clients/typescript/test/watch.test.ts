@@ -3,12 +3,14 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer as createHttpServer } from "node:http";
 import { connect, createServer, type AddressInfo, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
 
 import { Redis } from "ioredis";
 
 import { Client, InvalidError, StaleError, type Session, type State } from "../src/index.js";
+import { Watch } from "../src/watch.js";
 import { Watermark, type ClockReading, type WatermarkFields } from "../src/watermarks.js";
 
 const { FRESHPATH_TEST_ADDRESS: address = "", FRESHPATH_TEST_URLS: urlList = "", FRESHPATH_CA_FILE: caFile, FRESHPATH_TOKEN: token } = process.env;
@@ -36,6 +38,23 @@ for (const vector of watermarks) {
     assert.deepEqual(label ? { status, age_ms: label.ageMs, ttl_ms: label.ttlMs } : { status: "refused" }, vector.expected);
   });
 }
+
+// Each stream ends before its regular first probe.
+await test("a slow reply causes a clock probe at once", { timeout: 20_000 }, async (context) => {
+  const server = createHttpServer((request, response) => {
+    response.setHeader("Freshpath-Clock-Id", "a").setHeader("Freshpath-Clock-Ms", 0);
+    if (request.url === "/v1/watch/clock") return void server.emit("probe", response.end());
+    setTimeout(() => response.flushHeaders(), 150);
+    setTimeout(() => response.end(), 650);
+  }).listen(0, "127.0.0.1");
+  const stopped = new AbortController();
+  context.after(() => (stopped.abort(), server.close().closeAllConnections()));
+  await once(server, "listening");
+  const watch = new Watch({ urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`] }, "key=a", 0, 0.004);
+  const items = watch.iterateItems(() => undefined, stopped.signal);
+  items.next().catch(() => undefined);
+  await once(server, "probe");
+});
 
 function createSession(context: TestContext, urls: string[]): Promise<Session> {
   const redis = new Redis({ host: address.split(":")[0], port: Number(address.split(":")[1]), tls, password: token });

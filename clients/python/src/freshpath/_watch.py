@@ -24,6 +24,8 @@ MAX_SILENCE_SECONDS, SILENCE_MARGIN_SECONDS = 1.0, 0.4
 MIN_STALE_SECONDS, MAX_STALE_SECONDS = 1.0, 30.0
 # The clock is probed after PROBE_BUDGET_COUNT budgets, because drift adds to every age since the last probe.
 PROBE_BUDGET_COUNT, MAX_PROBE_INTERVAL_SECONDS = 10, 10.0
+# The delay of a stream's request adds to every age until the first probe, which is immediate after a slower reply.
+SLOW_REPLY_SECONDS = 0.1
 RETRIED_ERRORS = (OSError, EOFError, ValueError, StaleError, asyncio.LimitOverrunError)
 
 
@@ -101,7 +103,7 @@ class Watch:
         """Return if the stream has not been fresh for too long."""
         reader, pending, timeout_seconds, stale_since = EventReader(body), Changes(), REPLY_TIMEOUT_SECONDS, None
         pending.replaces_all, probes = True, list[ClockReading]()
-        prober = asyncio.create_task(self._probe_clock(url, probes))
+        prober = asyncio.create_task(self._probe_clock(url, stream, probes))
         try:
             while stale_since is None or time.monotonic() - stale_since < self._stale_seconds:
                 for name, fields in await reader.read_events(timeout_seconds):
@@ -136,8 +138,8 @@ class Watch:
             self._stale_seconds = MIN_STALE_SECONDS
         return is_fresh
 
-    async def _probe_clock(self, url: str, probes: list[ClockReading]) -> None:
-        interval_seconds = MAX_SILENCE_SECONDS
+    async def _probe_clock(self, url: str, stream: ClockReading, probes: list[ClockReading]) -> None:
+        interval_seconds = 0 if stream.since_request.measure_seconds() > SLOW_REPLY_SECONDS else MAX_SILENCE_SECONDS
         while True:
             await asyncio.sleep(interval_seconds)
             # The stream's own failure ends the watch.
