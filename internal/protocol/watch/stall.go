@@ -55,15 +55,20 @@ func (m *StallMonitor) RecordWakeup(lateness time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now, stalls := time.Now(), m.loadStalls()
-	if len(stalls) > 0 {
-		lateness = min(lateness, now.Sub(stalls[len(stalls)-1].endedAt))
+	if discountPauses(stalls, now, lateness) < MinStall {
+		// After a stall, each of thousands of late timers would add a few microseconds.
+		return
 	}
-	// After a stall, each of thousands of late timers would add a few microseconds.
-	if lateness >= MinStall {
-		stalls = append(stalls[max(0, len(stalls)+1-maxStallCount):], pause{now.Add(-lateness), now})
-		m.stalls.Store(&stalls)
-		m.idleCount.Store(0)
+	// A timer that was due later may have run first, and recorded only the end of this stall.
+	added := pause{now.Add(-lateness), now}
+	for last := len(stalls) - 1; last >= 0 && stalls[last].endedAt.After(added.startedAt); last-- {
+		if stalls[last].startedAt.Before(added.startedAt) {
+			added.startedAt = stalls[last].startedAt
+		}
+		stalls = stalls[:last:last]
 	}
+	m.stalls.Store(new(append(stalls[max(0, len(stalls)+1-maxStallCount):], added)))
+	m.idleCount.Store(0)
 }
 
 // DiscountStalls returns for how much of the last duration the process has not been stalled. It starts the probe, and

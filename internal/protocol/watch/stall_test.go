@@ -14,6 +14,7 @@ func TestStallsAreDiscountedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var monitor StallMonitor
 		time.Sleep(time.Second)
+		monitor.RecordWakeup(10 * time.Millisecond)
 		monitor.RecordWakeup(300 * time.Millisecond)
 		monitor.RecordWakeup(200 * time.Millisecond)
 		time.Sleep(100 * time.Millisecond)
