@@ -59,6 +59,7 @@ Inferred: this is why all 18 generators saw refusals at 72 to 77 s, 93 s and 345
 
 **Own stalls.** A probe sleeps for 5 ms and then passes the run queue. It runs only after an overdue call, and each late wakeup is an interval that failure detectors subtract.
 It replaces the three punctual timers before an optional dial. Those passed between two pauses, and in a lost region they would delay the dials that are needed.
+At first an alarm that ran before the probe recorded only the end of a pause. Merging the intervals cut the new connections of each client in `scenario starved-client` from 2.5 to 3.3 to under 0.4; the old generator opened 13.
 
 **The collector's fifth** was no select. In Go 1.26, shrinking the stack of a goroutine that waits for a mutex walks the list of all later waiters. The profile's most contended mutex was that of the name resolver.
 
@@ -90,7 +91,7 @@ of 60 caches exceeded a generator's 20,000 descriptors, which first looked like 
 
 ## What remains
 - That application does not get its proportional goodput. Starting its goroutines and refusing them took about 10 µs each, a third of a read.
-- `scenario starved-client`, at a third of the CPU time, had 34%, 22%, 18% and 10% of its reads fresh against a target of 25%; the old generator had 2%. Its process opened 2.45 connections for each client, against a target of 1 and 13 before.
-  The cause of those is not known.
+- `scenario starved-client`, at a third of the CPU time, had 39%, 18% and 17% of its reads fresh against a target of 25%; the old generator had 2%.
+  The process also waits for a core once it is continued, and spends time on the arrivals that it drops.
 - 167 clients on one core were 100% fresh at 5,500 reads/s. With 40% of that core they were 43% fresh and opened 6% more connections. Their handshakes after the loss of a region were not measured.
 - A limit of concurrent dials was not built, because dials to a lost region would hold its slots. TLS resumption still performs the key exchange.
