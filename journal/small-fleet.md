@@ -16,9 +16,9 @@ Each figure is from one run.
 ## The first answer is no
 | clients | requests/s | fresh | first to fail |
 | --- | --- | --- | --- |
-| 3,006 | 100,000 to 280,000 | 9% | The generators, from the first second, with caches at a tenth of their cores. |
-| 306 | 50,000 to 200,000 | 92% | The same in one region, and caches on starved machines shed. |
-| 306 | 100,000, in health | 100% for 60 s, at a p99 of 150 to 1,060 ms in the worst second of ten | |
+| 9,018 | 100,000 to 280,000 | 9% | The generators, from the first second, with caches at a tenth of their cores. |
+| 918 | 50,000 to 200,000 | 92% | The same in one region, and caches on starved machines shed. |
+| 918 | 100,000, in health | 100% for 60 s, at a p99 of 150 to 1,060 ms in the worst second of ten | |
 
 The last run went on through faults, with the checker on:
 
@@ -86,8 +86,31 @@ The fleet's refusals were not retried, though, which happens only if the refuser
 | Refuse all reads while the run queue exceeds 800 ms | 14% | 2% | 13 s | Recovered in 4 s |
 | Keep 512 reads open for each processor | 14%, 25% | 2%, 36% | 5.1 s, 2.5 s | Recovered in about 1 s |
 
-**These runs had three times their stated clients.** `load` started `--client-count` clients for each `--address`, and each generator had three of one region. The caches counted 8,941 connections, and 501 clients
+**The runs on real machines had three times the intended clients,** which were 3,006 and 306. `load` started `--client-count` clients for each `--address`, and each generator had three of one region. The caches counted 8,941 connections, and 501 clients
 of 60 caches exceeded a generator's 20,000 descriptors, which first looked like a leak. With `--region`, the addresses are now the seeds of one set of clients.
+
+## The second answer is still no
+The same shape on other machines, at a4572f41, which lacks the last two fixes above (the merged pauses and the count of clients). The hypervisor withheld on average
+0.5 cores of a cache machine or a generator, and up to 1.8 of 3.
+
+With 9,018 clients, 75% of the reads were fresh instead of 9%. The generators were saturated throughout, and ran out of descriptors before the check, so that run has no verdict.
+
+With 918 clients and 100,000 requests/s, the checker passed P1 to P6 on 336 M answers and 1.0 M commits, and no generator dropped a read.
+
+| seconds | event | fresh, in periods of 10 s | first run |
+| --- | --- | --- | --- |
+| 10 to 20 | The rate steps from 30,000/s | 90.8% | 100% |
+| 20 to 50 | Health | 99.987 to 99.999% | 100% |
+| 50 to 130 | Every replica 60 s behind | 99.67 to 100% | 86 to 100% |
+| 150 to 170 | 300 ms of skew | 99.999 to 100% | 99.99 to 100% |
+| 170 to 190 | The source down | stock 99.75 to 99.79% | 100% |
+| 230 to 270 | A region lost | 97.4 to 98.4% | 92% |
+| 270 to 300 | It returns | 95.5 to 99.5% | 97.8 to 100% |
+| 300 to 350 | A rolling restart of one region, in 35 s | 96.1 to 99.8%; that region 95.1 to 100% | 92.9 to 100%; that region 99.95 to 100% |
+
+Nothing stays collapsed now, but four rows are worse. The runs had different machines, so that does not show which commit is better.
+Most refusals are still a cache's `overloaded`, with the cache machines half idle; their cause is unknown. In the lag, some reads were refused with a replica's age of 55 s, which the window should have prevented; that is not diagnosed either.
+The intended 200,000 requests/s from 3,000 clients have not been measured with generators that have enough processor time.
 
 ## What remains
 - That application does not get its proportional goodput. Starting its goroutines and refusing them took about 10 µs each, a third of a read.

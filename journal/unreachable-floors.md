@@ -39,3 +39,7 @@ That holds only if something waits behind the read, which the front end knows. I
 | **A channel that the next command closes** | The hit waits no longer than before. A forwarded read is first sent as blocking, and after a refusal again as not blocking, until that channel closes. |
 
 The cost is that a lone read is refused after up to 2 s, instead of at once, during the first 2 s of a partition. HTTP notices only a request that has arrived with the read.
+
+## What the argument for pipelines does not cover
+A model-labelled check found it sound only for a hit that waits behind a floor on a cache that is itself stalled. It omits a receiving cache whose own links are healthy, as in the script,
+and a pipeline in which no hit waits, where the early refusal gains nothing. `short-stall-refuses-pipelined-floors` is therefore an open bug, and no limit.
