@@ -52,6 +52,8 @@ type attempt struct {
 	peer               *Peer
 	itemIndexes        []int
 	isOpen, hasReplied bool
+	// isUnsent says that the attempt has failed with wire.ErrNotSent.
+	isUnsent bool
 	// startedAt is an elapsed time. The attempt is overdue hedgeDelay later.
 	startedAt, hedgeDelay time.Duration
 }
@@ -114,7 +116,7 @@ func (h *hedger) advance(ctx context.Context) (isEnded bool) {
 		return false
 	}
 	if !slices.ContainsFunc(h.attempts, func(a attempt) bool { return a.mayReply() || a.isOpen && h.replyCount == 0 }) {
-		return !h.retryAfterRedial(ctx, min(redialDelay, h.timeout-elapsed))
+		return !h.retryAfterRedial(ctx, elapsed)
 	}
 	var next outcome
 	select {
@@ -133,15 +135,21 @@ func (h *hedger) advance(ctx context.Context) (isEnded bool) {
 
 // retryAfterRedial reports whether it has started an attempt at a local peer that has returned since its last dial.
 // It runs only once no peer of any region is left.
-func (h *hedger) retryAfterRedial(ctx context.Context, timeout time.Duration) bool {
-	if h.hasRedialed || h.replyCount > 0 || !errors.Is(h.failure, wire.ErrNotSent) {
+func (h *hedger) retryAfterRedial(ctx context.Context, elapsed time.Duration) bool {
+	if h.hasRedialed || h.replyCount > 0 {
 		return false
 	}
 	h.hasRedialed = true
-	dialCtx, cancel := context.WithTimeout(ctx, timeout)
+	timeout := redialDelay
+	if h.options.RequiresFresh {
+		// A client's refusal is final, and the handshake of a node that has just started can exceed redialDelay.
+		timeout = max(timeout, maxRefusalLatency-elapsed)
+	}
+	dialCtx, cancel := context.WithTimeout(ctx, min(timeout, h.timeout-elapsed))
 	defer cancel()
 	for _, peer := range h.options.Peers[:len(h.options.Peers)-h.options.RemotePeerCount] {
-		if peer.waitForRedial(dialCtx, h.startedAt) {
+		isUnsentToPeer := func(a attempt) bool { return a.peer == peer && a.isUnsent }
+		if slices.ContainsFunc(h.attempts, isUnsentToPeer) && peer.waitForRedial(dialCtx, h.startedAt) {
 			h.startAttempt(ctx, peer, false)
 			return true
 		}
@@ -307,7 +315,7 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 	ended.isOpen = false
 	h.mergeReply(ended.peer, result, h.batch, ended.itemIndexes)
 	if result.err != nil {
-		h.failure = result.err
+		h.failure, ended.isUnsent = result.err, errors.Is(result.err, wire.ErrNotSent)
 		return false
 	}
 	ended.hasReplied = true

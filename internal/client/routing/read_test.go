@@ -136,6 +136,40 @@ func checkRedial(t *testing.T, requiresFresh bool) {
 	})
 }
 
+func TestReadRedialsAfterLosingItsLastConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodesForReader(t, nil, true)
+		second.stop()
+		first.delay.Store(int64(2 * hedgeDelay))
+		readKey(0)
+		readKey(0)
+		second.stop = testenv.Serve(t, second.env)
+		// The hedge fails unsent before the first attempt loses its connection.
+		first.delay.Store(int64(time.Minute))
+		time.AfterFunc(5*hedgeDelay, first.stop)
+		answer, _ := readKey(0)
+		// The stop cancels the delay, so first can also answer before its connection closes.
+		require.Equal(t, lookup.StateAnswered, answer.State, answer.Reason)
+	})
+}
+
+func TestReadWaitsForSlowHandshakeOfRestartedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodesForReader(t, nil, true)
+		first.stop()
+		readKey(0)
+		// The backoff reaches its maximum, so the pool has not redialed first when second stops.
+		time.Sleep(10 * time.Second)
+		first.isPaused.Store(true)
+		first.stop = testenv.Serve(t, first.env)
+		time.AfterFunc(250*time.Millisecond, func() { first.isPaused.Store(false) })
+		defer first.isPaused.Store(false)
+		second.stop()
+		answer, _ := readKey(0)
+		require.Equal(t, "first", string(answer.Value), answer.Reason)
+	})
+}
+
 func TestReadNeverAcceptsAnswerBelowFloor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, second, readKey := startNodes(t)
