@@ -74,6 +74,9 @@ In the model, at 60% load in each region:
 
 With real processes, 17 clients lost their region at 4,000 reads/s without a refusal, but their 340 handshakes delayed the generator by 1.2 s.
 Each client also redialed each dead cache ten times a second. That now backs off to once a second, and a read that has no cache left dials at once. Neither was timed.
+The backoff alone failed the rolling upgrade test: a cache that had been down for seconds was still unconnected when the
+other one stopped. The dial at once then had two gaps in simulation. It was skipped if a lost connection was the last
+failure, and abandoned after a handshake of 100 ms. A client now waits for it until 450 ms after the start of the read.
 
 **A cache machine that stalls.** Three of ten caches that ran for 40% of each 600 ms cost no refusal at 5,500 reads/s, at a p99 of 124 ms. The model showed none before the changes either.
 The fleet's refusals were not retried, though, which happens only if the refuser reports no excess or every other cache reports some. A shed read now goes to any cache that neither sheds nor moves half of its reads. No gain was measured.
