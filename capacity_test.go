@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -170,7 +169,7 @@ func runWithFleet(t *testing.T, cacheCount, clientCount int, test func(*testing.
 }
 
 func runWithRegions(t *testing.T, shape modelShape, configuration *config.Config, test func(*testing.T, *modelFleet)) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		f := &modelFleet{t: t, tables: []string{"stock"}, random: rand.New(rand.NewPCG(1, 1))}
 		network, placement, regionIndexes := simnet.New(), &topology.Map{}, map[string]int{}
 		for i := range shape.regionCount * shape.cacheCount {

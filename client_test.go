@@ -8,7 +8,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -160,7 +159,7 @@ func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster, *freshpath
 
 // runWithOptions starts the caches a and b in the client's region, and the cache remote in another.
 func runWithOptions(t *testing.T, options freshpath.Options, test func(*testing.T, *fakeCluster, *freshpath.Client)) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		cluster := &fakeCluster{network: simnet.New(), asOf: 10, ages: map[string]time.Duration{}, readCounts: map[string]int{}}
 		placement := &topology.Map{}
 		for _, name := range []string{"a", "b", "remote"} {

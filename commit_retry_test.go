@@ -1,7 +1,6 @@
 package freshpath_test
 
 import (
-	"runtime"
 	"testing"
 	"time"
 
@@ -51,10 +50,6 @@ func TestCommitRetriesStayWithinBudget(t *testing.T) {
 }
 
 func TestCommitsLeaveSilentCacheAfterDeniedHedge(t *testing.T) {
-	// The race detector crashes if several threads run the due timers of one bubble at once (Go issue 78156).
-	if hasRaceDetector {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	}
 	for _, address := range []string{"a:3", "b:3"} {
 		runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
 			const commitCount = 500
