@@ -80,3 +80,19 @@ asks and the leader are one. The request carries the follower's term in a field 
 | Entries without a pause in one region | Syncs, system calls and the scheduler are 42% of a member at 100,000 transactions/s | A pause that follows the rate |
 
 The mix is flat: a replica spends 22% on fills, 16% on partitions, 13% applying and 10% flushing, and a member 26% applying.
+
+## Bypass streams
+
+These changes lowered the source's packets in calm and not in a lag of the replicas, so `TestFailuresNearCapacity/replica-lag`
+failed: 2,777 and 3,562 a second, against 3,538 and 3,645 in f7ede2a7. Two thirds of the rise were the frames of bypass streams.
+
+| changes of bypass streams, one run each | calm | lag | ratio |
+| --- | --- | --- | --- |
+| The caches' base streams every 20 ms | 2,701 | 3,482 | 1.29 |
+| All every 33 ms | 2,816 | 3,468 | 1.23 |
+| All every 50 ms | 2,568 | 3,040 | 1.18 |
+| All with the next watermark, or on demand | 2,446 | 2,669 | 1.09 |
+
+The last was chosen, but only inside the member's region, because a demand from another costs a distant round trip. In a bypass,
+a read without a floor and a watch see a change up to 100 ms later. Slower frames for lagging heads were rejected by reasoning:
+the last changes of a failed source would be missing from them.

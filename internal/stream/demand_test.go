@@ -55,6 +55,32 @@ func TestOnlyChangesAreSentAtOnce(t *testing.T) {
 	})
 }
 
+func TestLocalBypassStreamSendsChangesOnDemand(t *testing.T) {
+	for name, expectedCount := range map[string]int{"local": 10, "distant": 50} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+			c.source.publisher.BypassLimiter = slowLimiter{1 << 30}
+			if name == "distant" {
+				c.source.publisher.Region = name
+			}
+			r := c.newRelay("cache", 0)
+			r.env.Self.Role = topology.RoleCache
+			r.tracker.RequestPace(freshness.PaceRead, r.env.Clock.Now(), time.Hour)
+			follower := c.newFollower(r, stream.ResetToPosition, c.source)
+			follower.Request.NeedsEveryTick = true
+			testenv.Serve(t, r.env, follower.Run)
+			time.Sleep(time.Second)
+			require.InDelta(t, expectedCount, r.countAdvances(), 1, name)
+			for range 10 {
+				time.Sleep(33 * time.Millisecond)
+				ctx, cancel := context.WithTimeout(t.Context(), 15*time.Millisecond)
+				require.True(t, r.tracker.WaitForPosition(ctx, c.source.tracker.Load().Position), name)
+				cancel()
+			}
+		})
+	}
+}
+
 func TestDemandPassesThroughEveryHop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTree(t)

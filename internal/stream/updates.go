@@ -47,10 +47,13 @@ func (s *publication) computeSchedule(pace freshness.Pace) schedule {
 	if pace == freshness.PaceTight {
 		computed.watermarkInterval = tight
 	}
+	// A lag moves every cache and builder to the members. A demand costs those of this region no distant round trip.
+	isLocalBypass := s.isLimited(&s.request) && s.conn.Peer.Region == s.Region
+	sendsChanges := pace > freshness.PaceIdle && !isLocalBypass
 	switch {
-	case pace > freshness.PaceIdle && s.request.NeedsEveryTick:
+	case sendsChanges && s.request.NeedsEveryTick:
 		computed.changeInterval = tick
-	case pace > freshness.PaceIdle && 2*tight <= computed.watermarkInterval:
+	case sendsChanges && 2*tight <= computed.watermarkInterval:
 		computed.changeInterval = tight
 	default:
 		computed.tick, computed.skipsTimer = max(tick, tight/maxIdleTickCount), tick == frameInterval
