@@ -96,3 +96,8 @@ failed: 2,777 and 3,562 a second, against 3,538 and 3,645 in f7ede2a7. Two third
 The last was chosen, but only inside the member's region, because a demand from another costs a distant round trip. In a bypass,
 a read without a floor and a watch see a change up to 100 ms later. Slower frames for lagging heads were rejected by reasoning:
 the last changes of a failed source would be missing from them.
+
+That cost is not confined to a lag: without gateways, caches and builders use bypass streams in health too, so the watches' commit-to-event p99 of 31 ms predates this change and was not measured again.
+The ratio of the chosen form, limited to the region, is 1.148 against the test's 1.15. Applying it only on a member with ten or more subscribers restored prompt changes in the default
+cluster, and gave 0.95. But `replica-lag-gateways` then failed at 1.17: its calm phase had 1,887 packets a second instead of 2,255, and its lag 2,212 instead of 2,245. Why that calm
+rate varies is unknown, so that form is not in use.
