@@ -2,6 +2,7 @@ package stream_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,12 +57,16 @@ func TestOnlyChangesAreSentAtOnce(t *testing.T) {
 }
 
 func TestLocalBypassStreamSendsChangesOnDemand(t *testing.T) {
-	for name, expectedCount := range map[string]int{"local": 10, "distant": 50} {
+	for name, expectedCount := range map[string]int{"local": 10, "distant": 50, "alone": 50} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
 			c.source.publisher.BypassLimiter = slowLimiter{1 << 30}
 			if name == "distant" {
 				c.source.publisher.Region = name
+			}
+			for i := 0; i < 9 && name != "alone"; i++ {
+				other := c.newRelay(fmt.Sprint("other", i), 0)
+				testenv.Serve(t, other.env, c.newFollower(other, stream.ResetToPosition, c.source).Run)
 			}
 			r := c.newRelay("cache", 0)
 			r.env.Self.Role = topology.RoleCache

@@ -47,9 +47,9 @@ func (s *publication) computeSchedule(pace freshness.Pace) schedule {
 	if pace == freshness.PaceTight {
 		computed.watermarkInterval = tight
 	}
-	// A lag moves every cache and builder to the members. A demand costs those of this region no distant round trip.
+	// A member with many subscribers saves these frames. A demand costs those of its region no distant round trip.
 	isLocalBypass := s.isLimited(&s.request) && s.conn.Peer.Region == s.Region
-	sendsChanges := pace > freshness.PaceIdle && !isLocalBypass
+	sendsChanges := pace > freshness.PaceIdle && (!isLocalBypass || tick == frameInterval)
 	switch {
 	case sendsChanges && s.request.NeedsEveryTick:
 		computed.changeInterval = tick
