@@ -99,5 +99,5 @@ the last changes of a failed source would be missing from them.
 
 That cost is not confined to a lag: without gateways, caches and builders use bypass streams in health too, so the watches' commit-to-event p99 of 31 ms predates this change and was not measured again.
 The ratio of the chosen form, limited to the region, is 1.148 against the test's 1.15. Applying it only on a member with ten or more subscribers restored prompt changes in the default
-cluster, and gave 0.95. But `replica-lag-gateways` then failed at 1.17: its calm phase had 1,887 packets a second instead of 2,255, and its lag 2,212 instead of 2,245. Why that calm
-rate varies is unknown, so that form is not in use.
+cluster, and gave 0.95. That form is in use. `replica-lag-gateways` fails at 1.17 with and without it, with the same figures: 1,887 packets a second in calm and 2,212 in the lag.
+The same code in a checkout with a longer path passed, with 2,255 and 2,245. Why the calm rate varies is unknown.
