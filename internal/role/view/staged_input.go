@@ -1,13 +1,10 @@
 package view
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/tidwall/gjson"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -107,7 +104,8 @@ func (s *stagingSink) stageRow(output change.Batch, next change.Change, maxBytes
 	case !hasAll || len(changes) > maxBytes:
 		delete(s.staged, table)
 	// Any next value that is held back may be an earlier one of this key.
-	case len(changes) > 0 || dependsOnDifference(s.view, table, row.Previous.Value, row.Next):
+	case len(changes) > 0 || !row.Previous.IsFound || row.Next == nil ||
+		dependsOnDifference(s.view, table, row.Previous.Value, row.Next):
 		s.staged[table] = appendValue(changes, row.Next, row.Next != nil)
 	}
 	if row.ReplacesPrevious {
@@ -147,26 +145,11 @@ func dependsOnField(view *config.View, table, field string) bool {
 		})
 }
 
-// dependsOnDifference is false if two values of a row of table differ only in columns that view does not read.
 func dependsOnDifference(view *config.View, table string, previous, next []byte) bool {
-	if !readsColumns(view, table) || !bytes.HasPrefix(previous, []byte("{")) || !bytes.HasPrefix(next, []byte("{")) {
-		return true
-	}
-	previousFields, nextFields := gjson.ParseBytes(previous).Map(), gjson.ParseBytes(next).Map()
-	for _, fields := range []map[string]gjson.Result{previousFields, nextFields} {
-		for name := range fields {
-			if previousFields[name].Raw != nextFields[name].Raw && dependsOnField(view, table, name) {
-				return true
-			}
-		}
-	}
-	// No column has an empty name, so this finds a use of the whole row or of its version.
-	return dependsOnField(view, table, "")
-}
-
-func readsColumns(view *config.View, table string) bool {
-	return slices.Contains(view.ColumnTables, table) ||
-		slices.ContainsFunc(view.InputViews, func(input *config.View) bool { return readsColumns(input, table) })
+	return view.DependsOnDifference(table, previous, next) ||
+		slices.ContainsFunc(view.InputViews, func(input *config.View) bool {
+			return dependsOnDifference(input, table, previous, next)
+		})
 }
 
 // followInputs passes the view's stream to follow. It replaces the view by a snapshot whenever that stream cannot

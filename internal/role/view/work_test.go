@@ -108,3 +108,25 @@ func TestDroppedViewReturnsOnceItsInputHasShrunk(t *testing.T) {
 		require.Zero(t, testutil.ToFloat64(a.getWorkers()["first"].dataset.metrics.outOfMemory))
 	})
 }
+
+// Each row of listing fails, so that the errors count the evaluations.
+func TestChangeOfUnreadFieldEvaluatesNoRow(t *testing.T) {
+	const priceCount = 100
+	d := newFanOutDataset(t, "listing", priceCount)
+	for i, test := range []struct {
+		key, value    string
+		expectedCount uint64
+	}{
+		{"product:p", `{"rate":"a"}`, priceCount},
+		{"product:p", `{"name":"unread","rate":"a"}`, 0},
+		{"price:0", `{"cents":1,"product":"p","note":[1]}`, 0},
+		{"price:0", `{"cents":2,"product":"p","note":[1]}`, 1},
+		{"product:p", `{"name":"unread"}`, priceCount},
+		{"product:p", `{"name":"unread","r\u0061te":"b"}`, priceCount},
+	} {
+		index, previousCount := freshness.CommitIndex(3+i), d.metrics.rowErrorCount.Load()
+		changes := change.Batch(nil).AppendSet(index, []byte(test.key), []byte(test.value))
+		require.NoError(t, d.ApplySegment(change.Segment{From: index - 1, Through: index, Changes: changes}))
+		require.Equal(t, test.expectedCount, d.metrics.rowErrorCount.Load()-previousCount, "value=%s", test.value)
+	}
+}

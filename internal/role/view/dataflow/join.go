@@ -39,9 +39,29 @@ func (s *stage) applyJoinedChanges() {
 	s.collectAffectedKeys()
 	s.pipeline.appliedChangeCount += len(s.affectedKeys)
 	s.applyAffectedRows()
-	for i := 0; i < len(s.pending) && s.pipeline.err == nil; i++ {
-		s.writeInput(&s.pending[i])
+	if s.pipeline.err == nil {
+		s.visitPendingRows(tiered.MemoryOnly, s.writeRow)
 	}
+}
+
+// visitPendingRows passes each pending change to visit, with the stored row of its key.
+func (s *stage) visitPendingRows(tiers tiered.Tiers, visit func(*rowtable.Cursor, *change.Change)) {
+	batchLength, loader := prefetchLength, &s.pipeline.prefetcher
+	if s.pipeline.disk != nil {
+		batchLength = diskPrefetchLength
+	}
+	for batch := range slices.Chunk(s.pending, batchLength) {
+		// Pipeline.prefetchInputs has loaded the rows of a small transaction.
+		for i := 0; i < len(batch) && len(s.pending) > prefetchLength; i++ {
+			loader.AddKey(s.rows, batch[i].Key, tiers)
+		}
+		loader.Flush()
+		for i := range batch {
+			s.rows.Seek(&s.pendingRow, batch[i].Key, s.rows.HashKey(batch[i].Key), tiers)
+			visit(&s.pendingRow, &batch[i])
+		}
+	}
+	s.pendingRow = rowtable.Cursor{}
 }
 
 // evaluateLoadedRows adds the contribution of each stored `from` row.
@@ -130,28 +150,34 @@ func (s *stage) applyEvaluations(row *affectedRow) {
 }
 
 func (s *stage) collectAffectedKeys() {
-	for i := range s.pending {
-		key := s.pending[i].Key
-		if s.evaluator.MatchKey(key) {
-			s.affectedKeys = append(s.affectedKeys, key)
+	s.visitPendingRows(tiered.AllTiers, func(stored *rowtable.Cursor, input *change.Change) {
+		if stored.Version == 0 || input.Kind != change.KindSet || !s.readsBaseTable(input.Key) ||
+			s.view.DependsOnDifference(string(keyspace.GetTable(input.Key)), stored.Value, input.Value) {
+			s.addKeysAffectedBy(input.Key)
 		}
-		canHaveDependents := false
-		for _, join := range s.view.Joins {
-			if join.Mapping == nil {
-				canHaveDependents = canHaveDependents || join.Table == string(keyspace.GetTable(key))
-				continue
-			}
-			var isMapped bool
-			if s.mappedKey, isMapped = join.Mapping.AppendFromKey(s.mappedKey[:0], key); isMapped {
-				s.addAffectedKey(s.mappedKey)
-			}
-		}
-		if canHaveDependents {
-			s.dependents.visitFromKeys(key, s.addAffectedKey)
-		}
-	}
+	})
 	slices.SortFunc(s.affectedKeys, bytes.Compare)
 	s.affectedKeys = slices.CompactFunc(s.affectedKeys, bytes.Equal)
+}
+
+func (s *stage) addKeysAffectedBy(key []byte) {
+	if s.evaluator.MatchKey(key) {
+		s.affectedKeys = append(memory.GrowByDoubling(s.affectedKeys, 1), key)
+	}
+	canHaveDependents := false
+	for _, join := range s.view.Joins {
+		if join.Mapping == nil {
+			canHaveDependents = canHaveDependents || join.Table == string(keyspace.GetTable(key))
+			continue
+		}
+		var isMapped bool
+		if s.mappedKey, isMapped = join.Mapping.AppendFromKey(s.mappedKey[:0], key); isMapped {
+			s.addAffectedKey(s.mappedKey)
+		}
+	}
+	if canHaveDependents {
+		s.dependents.visitFromKeys(key, s.addAffectedKey)
+	}
 }
 
 // addAffectedKey copies key.

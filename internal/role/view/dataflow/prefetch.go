@@ -91,8 +91,9 @@ func (g *groupSet) prefetchEntries(entries *sortedmap.Map, deltas []delta) {
 	entries.FlushPrefetch()
 }
 
-// prefetchInputs covers the stages with joins.
+// prefetchInputs covers the stages with joins. The rows of more than a chunk would be evicted before their use.
 func (p *Pipeline) prefetchInputs(changes []change.Change) {
+	changes = changes[:min(len(changes), p.ChunkLength)]
 	for _, s := range p.stages {
 		for i := 0; i < len(changes) && len(s.view.Joins) > 0; i++ {
 			if s.readsBaseTable(changes[i].Key) {

@@ -38,6 +38,8 @@ type stage struct {
 	pending []change.Change
 	// pendingBytes is the size of pending in a stage with joins.
 	pendingBytes int
+	// pendingRow is the argument of visitPendingRows's function, which would otherwise be allocated.
+	pendingRow rowtable.Cursor
 	// index is that of the transaction that the stage applies, or applied last.
 	index freshness.CommitIndex
 	// scratch backs the contributions and keys of the pending changes.
