@@ -22,6 +22,9 @@ import (
 const (
 	// threadsPerCore gives the scheduler threads of all nodes together.
 	threadsPerCore = 1.125
+	// minBuilderThreadCount lets a builder apply a large transaction to several views at once, and answer reads
+	// meanwhile. A light builder uses one of them (journal/postgres-month.md).
+	minBuilderThreadCount = 4
 	// manyNodes is the size from which a cluster starts in stages, and its nodes keep Go's default GC
 	// percentage to save memory.
 	manyNodes = 100
@@ -83,6 +86,8 @@ func (l *launcher) computeThreadCount(node topology.Node) int {
 	if node.Role == topology.RoleSource || node.IsHead || node.Role == topology.RoleGateway && l.nodeCount >= manyNodes {
 		// A compaction or a catch-up must not delay the stream of every node below.
 		threadCount = max(threadCount, 2)
+	} else if node.Role == topology.RoleView {
+		threadCount = max(threadCount, minBuilderThreadCount)
 	}
 	return min(l.coreCount, threadCount)
 }

@@ -27,3 +27,12 @@ func TestOtherUsersCannotReadLogs(t *testing.T) {
 		require.Zero(t, info.Mode().Perm()&0o007, name)
 	}
 }
+
+func TestBuilderKeepsSeveralThreads(t *testing.T) {
+	builder, cache := topology.Node{Role: topology.RoleView}, topology.Node{Role: topology.RoleCache}
+	for coreCount, expected := range map[int]int{2: 2, 5: minBuilderThreadCount} {
+		l := &launcher{coreCount: coreCount, nodeCount: 6}
+		require.Equal(t, expected, l.computeThreadCount(builder))
+		require.Equal(t, 1, l.computeThreadCount(cache))
+	}
+}
