@@ -44,10 +44,17 @@ func TestMappingChangeKeepsTheTableCurrent(t *testing.T) {
 		_, err := holder.Exec(t.Context(), sql)
 		require.NoError(t, err)
 	}
-	stageMapping := func(text, expectedPlan string) {
+	fetchPlan := func(text string) string {
 		plan, _ := testcluster.RunProgram(t, testcluster.BuildExecutable(t), "config", "plan",
 			testcluster.WriteFile(t, "config.yaml", text), "--address", r.cluster.GetManifest().Nodes[0].HTTPAddress)
-		require.Regexp(t, "^stock +reloaded beside the present mapping.*\n"+expectedPlan+"$", plan)
+		return plan
+	}
+	joinsNewTable := strings.NewReplacer("[store]", "[store, shop]", `shop: "store:`, `shop: "shop:`,
+		`key: "store:{id}"}`, `key: "store:{id}"}, {from: stores, key: "shop:{id}"}`)
+	require.Regexp(t, "^card +refused until table shop is loaded\nshop +loaded.*\n$",
+		fetchPlan(joinsNewTable.Replace(onlineConfig)))
+	stageMapping := func(text, expectedPlan string) {
+		require.Regexp(t, "^stock +reloaded beside the present mapping.*\n"+expectedPlan+"$", fetchPlan(text))
 		execute("SELECT pg_advisory_lock(1), setval('paused', 1)")
 		applyConfig(t, testcluster.BuildExecutable(t), r.cluster, text)
 		r.server.WaitUntil("SELECT last_value > 1 FROM paused")

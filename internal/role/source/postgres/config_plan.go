@@ -35,8 +35,12 @@ func (c *Connector) PlanTables(next *config.Config) (effects map[string]string, 
 		}
 		unserved := a.listUnservedViews(planned)
 		for _, table := range next.Tables {
-			if table.View != nil && slices.Contains(unserved, table.View.Fingerprint) {
+			if table.View == nil {
+				continue
+			} else if slices.Contains(unserved, table.View.Fingerprint) {
 				effects[table.Name] = "refused until the new mappings of its tables are loaded"
+			} else if effect := describeInputLoads(table.View, a.records, planned); effect != "" {
+				effects[table.Name] = effect
 			}
 		}
 		return nil
@@ -57,4 +61,20 @@ func (r *record) describeLoad() string {
 	default:
 		return "loaded, and refused with its views meanwhile, because " + r.Cause
 	}
+}
+
+// describeInputLoads returns "" if planned keeps every base table of view current.
+func describeInputLoads(view *config.View, present map[string]*record, planned map[string]record) (effect string) {
+	for _, table := range view.BaseTables {
+		switch next := planned[table]; {
+		case next.Token == present[table].getToken() || next.Earlier != nil:
+		case next.Shape == nil:
+			return "blocked with table " + table
+		case !next.IsStaged:
+			return "refused until table " + table + " is loaded"
+		default:
+			effect = "outdated until table " + table + " is reloaded"
+		}
+	}
+	return effect
 }
