@@ -40,15 +40,21 @@ func (f *Fleet) prepareViews(ctx context.Context, change *settings.Change) error
 	builders := slices.DeleteFunc(f.Document.Topology.ListAllNodes(),
 		func(member topology.Node) bool { return member.Role != topology.RoleView })
 	for reported := ""; ; {
-		building, oversized := collectPreparations(ctx, builders, plan)
+		reports := collectPreparations(ctx, builders, plan)
+		building, oversized, stalled := summarizePreparations(builders, reports, change.IsForced)
 		if oversized != "" && !change.IsForced {
 			return fmt.Errorf("%w: builder.max_memory leaves no room for %s beside the present views; "+
 				"--force replaces those, which refuses their reads meanwhile", settings.ErrRefused, oversized)
 		} else if building == "" {
 			return ctx.Err()
-		} else if building != reported {
-			reported = building
-			f.printLine("building %s beside the present views", building)
+		}
+		line := fmt.Sprintf("building %s beside the present views", building)
+		if stalled != "" {
+			line += fmt.Sprintf("; those have passed their budgets on %s, for which --force would not wait", stalled)
+		}
+		if line != reported {
+			reported = line
+			f.printLine("%s", line)
 		}
 		watch.Sleep(ctx, maxPollInterval)
 	}
@@ -62,20 +68,34 @@ func (f *Fleet) mayReplaceViews(text string) bool {
 		func(table *config.Table) bool { return table.View != nil && before.IsReplacedBy(table.View) })
 }
 
-// collectPreparations returns two lists of view names. A builder that does not answer backfills after the change.
-func collectPreparations(ctx context.Context, builders []topology.Node, plan *settings.Plan) (_, _ string) {
+// collectPreparations returns an empty report for a builder that does not answer, which backfills after the change.
+func collectPreparations(ctx context.Context, builders []topology.Node, plan *settings.Plan) []settings.Preparation {
 	reports := make([]settings.Preparation, len(builders))
 	var calls sync.WaitGroup
 	for i, builder := range builders {
 		calls.Go(func() { reports[i], _ = settings.PrepareViews(ctx, wire.TCP{}, builder, plan) })
 	}
 	calls.Wait()
-	var building, oversized []string
-	for _, report := range reports {
+	return reports
+}
+
+// summarizePreparations returns the names of the building views, of the oversized ones, and of the builders with
+// stalled ones.
+func summarizePreparations(
+	builders []topology.Node, reports []settings.Preparation, omitsStalledViews bool,
+) (_, _, _ string) {
+	var building, oversized, stalled []string
+	for i, report := range reports {
+		if omitsStalledViews {
+			report.BuildingViews = slices.DeleteFunc(slices.Clone(report.BuildingViews),
+				func(name string) bool { return slices.Contains(report.StalledViews, name) })
+		} else if len(report.StalledViews) > 0 {
+			stalled = append(stalled, builders[i].Name)
+		}
 		building, oversized = append(building, report.BuildingViews...), append(oversized, report.OversizedViews...)
 	}
 	formatNames := func(names []string) string {
 		return strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ", ")
 	}
-	return formatNames(building), formatNames(oversized)
+	return formatNames(building), formatNames(oversized), formatNames(stalled)
 }

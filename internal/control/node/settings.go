@@ -143,7 +143,10 @@ func (n *node) startSettings() {
 		n.startTask(n.settings.FetchOnRequest)
 	}
 	if builder, isBuilder := n.started.Load().role.(*view.Builder); isBuilder {
-		service.PrepareViews = builder.PrepareViews
+		service.PrepareViews = func(ctx context.Context, next *config.Config) (settings.Preparation, error) {
+			progress, err := builder.PrepareViews(ctx, next)
+			return settings.Preparation(progress), err
+		}
 	}
 	if n.options.AllowsRestart {
 		service.Restart = n.restart

@@ -27,6 +27,8 @@ type Preparation struct {
 	// BuildingViews have yet to catch up, and OversizedViews do not fit in memory beside the present views.
 	BuildingViews  []string `json:"building_views"`
 	OversizedViews []string `json:"oversized_views"`
+	// StalledViews are those of BuildingViews whose present definition has passed its budget on the builder.
+	StalledViews []string `json:"stalled_views,omitempty"`
 }
 
 // tablePlanner is a Database that loads its tables from elsewhere.
@@ -67,8 +69,8 @@ func (s *Service) servePreparation(ctx context.Context, payload []byte) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	var progress Preparation
-	if progress.BuildingViews, progress.OversizedViews, err = s.PrepareViews(ctx, next); err != nil {
+	progress, err := s.PrepareViews(ctx, next)
+	if err != nil {
 		return nil, err
 	}
 	return json.Marshal(progress)

@@ -52,8 +52,8 @@ type Service struct {
 	Authority *Authority
 	// Restart makes the process start again, or returns why it must not. It is nil if the process cannot.
 	Restart func(context.Context) error
-	// PrepareViews returns the fields of a Preparation. It is nil except on a view builder.
-	PrepareViews func(ctx context.Context, next *config.Config) (building, oversized []string, err error)
+	// PrepareViews is nil except on a view builder.
+	PrepareViews func(ctx context.Context, next *config.Config) (Preparation, error)
 
 	newerPeers       chan topology.Node
 	overtakenCallers overtakenCallers

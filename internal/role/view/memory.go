@@ -100,19 +100,23 @@ func (w *worker) canShrink() bool {
 		w.dataset.spillRetryAt.Load() == nil
 }
 
-// checkMemory evicts the largest view if the views exceed the limit. A standby one or one with extra bytes comes
-// first, so that adding a view cannot stop one that has readers. If that is w, it waits for the end of ctx, so w cannot
+// checkMemory evicts the largest view if the views exceed the limit. The standby ones whose time ends first, and then
+// one with extra bytes, come before it, so that adding a view cannot stop one that has readers. If that is w, it waits for the end of ctx, so w cannot
 // grow meanwhile. It returns the error of ctx. Between transactions, where w grows little, it leaves the excess to the views
 // that are about to move to disk.
 func (w *worker) checkMemory(ctx context.Context, isBetweenTransactions bool) error {
-	b := w.builder
+	// This precedes the check, so that the excess is never that of a standby worker which has ended since.
+	b, standbyWorkers := w.builder, w.builder.getStandbyWorkers()
 	if !b.exceedsMemoryLimit() || isBetweenTransactions && slices.ContainsFunc(b.listAllWorkers(), (*worker).canShrink) {
 		return ctx.Err()
 	}
-	workers := slices.DeleteFunc(slices.Clone(b.getStandbyWorkers()),
+	workers := slices.DeleteFunc(slices.Clone(standbyWorkers),
 		func(standby *worker) bool { return standby.dataset.metrics.getMemoryBytes() == 0 })
 	if len(workers) == 0 {
 		workers = slices.Collect(maps.Values(b.getWorkers()))
+	} else {
+		firstEnd := slices.MinFunc(workers, compareStandbyEnds).getStandbyEnd()
+		workers = slices.DeleteFunc(workers, func(standby *worker) bool { return standby.getStandbyEnd().After(firstEnd) })
 	}
 	if len(workers) == 0 {
 		return ctx.Err()

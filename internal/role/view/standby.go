@@ -32,32 +32,42 @@ type preparation struct {
 	started chan []*worker
 }
 
-// PrepareViews builds each view of next that replaces a present one, for preparationLease. It returns the names of
-// those that are not current yet, and of those that do not fit.
-func (b *Builder) PrepareViews(ctx context.Context, next *config.Config) (building, oversized []string, _ error) {
+// PreparationProgress has the fields of settings.Preparation.
+type PreparationProgress struct{ BuildingViews, OversizedViews, StalledViews []string }
+
+// PrepareViews builds each view of next that replaces a present one, for preparationLease.
+func (b *Builder) PrepareViews(ctx context.Context, next *config.Config) (progress PreparationProgress, _ error) {
 	request := preparation{next: next, started: make(chan []*worker, 1)}
 	select {
 	case b.preparations <- request:
 	case <-ctx.Done():
-		return nil, nil, ctx.Err()
+		return progress, ctx.Err()
 	}
 	for _, w := range <-request.started {
 		name, presentAge := w.dataset.view.Name, time.Duration(0)
 		if present := b.getWorkers()[name]; present != nil {
 			presentAge = present.computeAge()
 		}
-		// A builder that cannot serve the present view has nothing to keep.
+		// No age exceeds that of a present view which has never been served, and so has nothing to keep.
 		if w.refusal != nil {
-			oversized = append(oversized, name)
-		} else if presentAge <= w.getBudget() && w.computeAge() > presentAge+maxStandbyLag {
-			building = append(building, name)
+			progress.OversizedViews = append(progress.OversizedViews, name)
+		} else if w.computeAge()-presentAge > maxStandbyLag {
+			if progress.BuildingViews = append(progress.BuildingViews, name); presentAge > w.getBudget() {
+				progress.StalledViews = append(progress.StalledViews, name)
+			}
 		}
 	}
-	return building, oversized, nil
+	return progress, nil
 }
 
 func (w *worker) computeAge() time.Duration {
 	return w.dataset.tracker.Load().ComputeAge(w.builder.env.Clock.Now())
+}
+
+func (w *worker) getStandbyEnd() time.Time { return *w.standbyUntil.Load() }
+
+func compareStandbyEnds(first, second *worker) int {
+	return first.getStandbyEnd().Compare(second.getStandbyEnd())
 }
 
 func (b *Builder) getStandbyWorkers() []*worker {
@@ -95,6 +105,7 @@ func (b *Builder) addStandbyWorker(w *worker) {
 // startStandbyWorkers returns the workers for the views of next that replace a present one.
 func (b *Builder) startStandbyWorkers(ctx context.Context, fail func(error), next *config.Config) (workers []*worker) {
 	configuration, slots := b.env.Config.Load(), b.env.FindSelf(b.env.Topology.Load()).Slots
+	leaseEnd := time.Now().Add(preparationLease)
 	for _, table := range next.Tables {
 		if !isBuilt(table) || !configuration.IsReplacedBy(table.View) {
 			continue
@@ -107,10 +118,12 @@ func (b *Builder) startStandbyWorkers(ctx context.Context, fail func(error), nex
 		w := b.findStandbyWorker(identity)
 		if w == nil {
 			w = b.newWorker(table, slots)
+			w.standbyUntil.Store(&leaseEnd)
 			b.addStandbyWorker(w)
-			w.start(ctx, fail)
+			defer w.start(ctx, fail)
 		}
-		w.standbyUntil, workers = time.Now().Add(preparationLease), append(workers, w)
+		w.standbyUntil.Store(&leaseEnd)
+		workers = append(workers, w)
 	}
 	return workers
 }
@@ -122,7 +135,7 @@ func (b *Builder) promoteStandbyWorker(table *config.Table, slots keyspace.SlotR
 		return nil
 	}
 	if replaced := b.getWorkers()[table.Name]; replaced != nil && replaced != evicted && replaced.refusal == nil {
-		replaced.standbyUntil = time.Now().Add(retirementDelay)
+		replaced.standbyUntil.Store(new(time.Now().Add(retirementDelay)))
 		b.addStandbyWorker(replaced)
 	}
 	w.path.Store(table.Path)
@@ -130,17 +143,22 @@ func (b *Builder) promoteStandbyWorker(table *config.Table, slots keyspace.SlotR
 }
 
 // removeStandbyWorkers removes those that are in retained. It stops those that have expired, are evicted, or would
-// share their state on disk with a new worker for one of identities.
+// share their state on disk with a new worker for one of identities. An evicted one of the last preparation is
+// reported as oversized until the configuration, and so possibly the limit, changes.
 func (b *Builder) removeStandbyWorkers(retained map[string]*worker, identities []string, evicted *worker) {
 	var kept, ended []*worker
-	for _, w := range b.getStandbyWorkers() {
+	configuration, workers := b.env.Config.Load(), b.getStandbyWorkers()
+	for _, w := range workers {
 		switch view := w.dataset.view; {
 		case retained[view.Name] == w:
-		case time.Now().After(w.standbyUntil) || slices.Contains(identities, w.getIdentity()):
+		case time.Now().After(w.getStandbyEnd()) || slices.Contains(identities, w.getIdentity()),
+			w.refusal != nil && w.disabledIn != configuration,
+			w == evicted && compareStandbyEnds(w, slices.MaxFunc(workers, compareStandbyEnds)) < 0:
 			ended = append(ended, w)
 		case w == evicted:
 			oversized := b.newWorker(&config.Table{Name: view.Name, View: view, Path: w.path.Load()}, w.dataset.slots)
-			oversized.refusal, oversized.standbyUntil, oversized.cancel = errOversized, w.standbyUntil, func() {}
+			oversized.refusal, oversized.disabledIn, oversized.cancel = errOversized, configuration, func() {}
+			oversized.standbyUntil.Store(w.standbyUntil.Load())
 			kept, ended = append(kept, oversized), append(ended, w)
 		default:
 			kept = append(kept, w)

@@ -32,8 +32,8 @@ type worker struct {
 	retryDelay time.Duration
 	// replacesServing says that the view has readers, and was evicted only for a second copy of its rows.
 	replacesServing bool
-	// standbyUntil is the end of a standby worker. Only Builder.Run uses it.
-	standbyUntil time.Time
+	// standbyUntil is the end of a standby worker. Only Builder.Run sets it.
+	standbyUntil atomic.Pointer[time.Time]
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
