@@ -1,6 +1,8 @@
 package view
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/stream"
@@ -96,7 +99,7 @@ func (s *stagingSink) stageRow(output change.Batch, next change.Change, maxBytes
 		if next.Value, next.Kind = value, change.KindSet; !isFound {
 			next.Kind = change.KindDelete
 		}
-		return changes.Append(next)
+		return memory.GrowByDoubling(changes, len(next.Key)+len(value)).Append(next)
 	}
 	table := string(keyspace.GetTable(next.Key))
 	row, _ := tablestatus.DecodeStagedRow(next.Value)
@@ -125,17 +128,40 @@ func (s *stagingSink) followStatus(output change.Batch, table string, row *chang
 		return nil, rebuildError{index: row.Index}
 	}
 	if isSwitch {
-		isAppended := map[string]bool{}
-		for _, next := range slices.Backward(slices.Collect(changes.All())) {
-			if next.Index = row.Index; !isAppended[string(next.Key)] {
-				output, isAppended[string(next.Key)] = output.Append(next), true
-			}
-		}
+		output = appendLastChanges(output, changes, row.Index)
 	}
 	if isSwitch || status.Cause == "" && !status.IsStaging {
 		s.staged[table] = nil
 	}
 	return output, nil
+}
+
+// appendLastChanges appends the last of changes for each key, at index and in key order. Patches have left them almost
+// in that order, which a view with joins needs.
+func appendLastChanges(output, changes change.Batch, index freshness.CommitIndex) change.Batch {
+	// The garbage collector would scan a pointer for each change.
+	type keyLocation struct{ changeOffset, keyStart, keyEnd int }
+	var locations []keyLocation
+	for remaining := changes; len(remaining) > 0; {
+		offset := len(changes) - len(remaining)
+		var next change.Change
+		next, remaining = remaining.CutFirst()
+		keyStart := offset + bytes.Index(changes[offset:], next.Key)
+		locations = append(memory.GrowByDoubling(locations, 1), keyLocation{offset, keyStart, keyStart + len(next.Key)})
+	}
+	compareKeys := func(a, b keyLocation) int {
+		return bytes.Compare(changes[a.keyStart:a.keyEnd], changes[b.keyStart:b.keyEnd])
+	}
+	slices.SortFunc(locations, func(a, b keyLocation) int {
+		return cmp.Or(compareKeys(a, b), b.changeOffset-a.changeOffset)
+	})
+	output = slices.Grow(output, len(changes))
+	for _, location := range slices.CompactFunc(locations, func(a, b keyLocation) bool { return compareKeys(a, b) == 0 }) {
+		next, _ := changes[location.changeOffset:].CutFirst()
+		next.Index = index
+		output = output.Append(next)
+	}
+	return output
 }
 
 func dependsOnField(view *config.View, table, field string) bool {
