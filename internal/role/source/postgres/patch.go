@@ -52,6 +52,9 @@ const (
 	// maxPatchRate bounds the changes of a load, and maxPatchWALRate their WAL, in bytes per second.
 	maxPatchRate    = 96 << 20
 	maxPatchWALRate = 8 << 20
+	// maxCleanupRate replaces maxPatchRate after a switch. No read waits for those patches, but a view that is still
+	// applying the switch would have to apply them too before it is current.
+	maxCleanupRate = 4 << 20
 	// The stored rows of a patch are read on up to maxLookupCount goroutines, because every later commit waits for
 	// that.
 	maxLookupCount, minRowsPerLookup = 4, 512
@@ -267,7 +270,11 @@ func (w *patchWriter) flushRows(ctx context.Context) error {
 func (l *loader) commitPatch(ctx context.Context, kind patchKind, changes change.Batch) error {
 	patch := encodePatch(l.table, kind, changes)
 	watch.Sleep(ctx, time.Until(l.nextPatchAt))
-	duration := max(time.Duration(len(changes)+l.impliedBytes)*time.Second/maxPatchRate,
+	maxRate := time.Duration(maxPatchRate)
+	if kind == patchCleanup {
+		maxRate = maxCleanupRate
+	}
+	duration := max(time.Duration(len(changes)+l.impliedBytes)*time.Second/maxRate,
 		time.Duration(len(patch))*time.Second/maxPatchWALRate)
 	l.nextPatchAt, l.impliedBytes = time.Now().Add(duration), 0
 	previous := freshness.CommitIndex(l.offset + uint64(l.lastPatchLSN))
