@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -30,6 +31,8 @@ var (
 	monthRowCount     = flag.Int("month-rows", 0, "run TestMonth on a storefront with about this many rows")
 	killsConnectors   = flag.Bool("month-kills", false, "kill and restart a connector during each event of TestMonth")
 	comparesEachEvent = flag.Bool("month-compare-each", false, "compare every key with SQL after each event of TestMonth")
+	monthEventPattern = flag.String("month-events", "", "run only the events of TestMonth that match this pattern")
+	monthCommitSize   = flag.String("month-transaction-size", "64MiB", "max_transaction_size of TestMonth")
 
 	//go:embed testdata/month/schema.sql
 	shopSchema string
@@ -75,6 +78,9 @@ func TestMonth(t *testing.T) {
 	r.receiver = startReceiver(t, r.server, r.database.Name)
 	r.driver.RunDuring(t.Context(), func(context.Context) {
 		for eventIndex, event := range r.listEvents() {
+			if !regexp.MustCompile(*monthEventPattern).MatchString(event.name) {
+				continue
+			}
 			r.runMonthEvent(eventIndex, event)
 			if *comparesEachEvent {
 				r.requireShopOfSQL()
@@ -111,6 +117,9 @@ func startMonthRun(t *testing.T) *monthRun {
 	t.Cleanup(r.shopPool.Close)
 
 	r.configText = r.database.Config.Text + strings.Replace(shopConfig, "{MIX_PATHS}", mixPaths, 1)
+	require.Contains(t, r.configText, "postgres:\n")
+	r.configText = strings.Replace(r.configText, "postgres:\n",
+		"postgres:\n  max_transaction_size: "+*monthCommitSize+"\n", 1)
 	options := newClusterOptions(t, r.executable, shape, prepareDatabase(t, r.server, r.configText),
 		strings.Replace(url, "postgres@", "connector@", 1)+"&passfile="+r.passwordFile)
 	options.ReadyTimeout = monthPoller.Timeout
