@@ -19,6 +19,8 @@ const (
 	Partitions
 	// Ranges is shared by all changes of its release, such as the `order_by` field of views.
 	Ranges
+	// LeafLoads is shared by all changes of its release, such as the load of only the new partitions of a table.
+	LeafLoads
 
 	// end follows the newest version.
 	end

@@ -76,6 +76,8 @@ var (
 		"DROP TABLE part$P; COMMIT; SELECT pg_sleep($K / 500.0); CREATE TABLE part$P PARTITION OF prices FOR VALUES WITH (MODULUS 3, REMAINDER $P)",
 		"ALTER TABLE part$P SET UNLOGGED; UPDATE part$P SET cents = $N; ALTER TABLE part$P SET LOGGED",
 		"TRUNCATE part$P",
+		"DROP TABLE part$P; CREATE TABLE part$P PARTITION OF prices FOR VALUES WITH (MODULUS 3, REMAINDER $P); " +
+			"INSERT INTO prices (id, cents, note) SELECT generate_series(0, $K), $N, repeat('$N', 3000) ON CONFLICT DO NOTHING",
 	}
 )
 

@@ -136,6 +136,65 @@ func TestRemovedPartitionDeletesOnlyItsKeys(t *testing.T) {
 	a.requireReadable(start)
 }
 
+func TestNewPartitionWithRowsIsLoadedAlone(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, rangeTable, plainMapping)
+	a := f.startConnector("a").waitUntilFresh()
+	f.url += immediateStreaming
+	b, start := f.startConnector("b").waitUntilFresh(), a.GetPosition()
+	// A load of the whole table would wait for this transaction, and lose the change without that wait.
+	otherWriter := f.connect("BEGIN; UPDATE prices SET cents = -1 WHERE id = 5")
+	f.server.Execute(`CREATE TABLE added (LIKE prices INCLUDING ALL); INSERT INTO added SELECT generate_series(3000, 3999), 1;
+		ALTER TABLE prices ATTACH PARTITION added FOR VALUES FROM (3000) TO (4000)`)
+	a.requireRowsOfQuery(valueSQL)
+	f.execute(otherWriter, "COMMIT")
+	a.requireRowsOfQuery(valueSQL)
+
+	// The lock delays the records, so the stream omits the first changes of the writer.
+	holder := f.connect("BEGIN; SELECT FROM freshpath.system_rows WHERE name = 'table:price' FOR UPDATE")
+	f.server.Execute(`CREATE TABLE later (LIKE prices INCLUDING ALL); INSERT INTO later SELECT generate_series(4000, 4009), 1;
+		ALTER TABLE prices ATTACH PARTITION later FOR VALUES FROM (4000) TO (5000)`)
+	writer := f.connect("BEGIN; UPDATE prices SET cents = 2 WHERE id = 4000; INSERT INTO prices VALUES (4010, 2)")
+	f.execute(holder, "COMMIT")
+	a.requireRefusal("has a new partition with rows")
+	f.server.Execute("DELETE FROM prices WHERE id IN (6, 4001)", "UPDATE prices SET cents = 3 WHERE id IN (7, 4002)")
+	b.stop()
+	b = f.startConnector("b")
+	a.waitUntil("the wait for the writer", func() bool {
+		_, isWaiting := a.loadDelayCauses.Load(a.tables.Load()["price"].getLoadID())
+		return isWaiting
+	})
+	f.execute(writer, "DELETE FROM prices WHERE id = 4003; COMMIT")
+	a.requireRowsOfQuery(valueSQL)
+	b.requireRowsOfQuery(valueSQL)
+	a.requireReadable(start)
+
+	// The leaf index has the loaded keys.
+	f.server.Execute("DROP TABLE added, later")
+	a.requireRowsOfQuery(valueSQL)
+	require.Equal(t, 2, a.countReloads())
+}
+
+// The large transaction restarts the load, which must still wait for the writer.
+func TestBacklogDuringLoadOfNewPartitionLosesNoChange(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, rangeTable, plainMapping+", max_transaction_size: 16KiB")
+	c := f.startConnector("a").waitUntilFresh()
+	holder := f.connect("BEGIN; SELECT FROM freshpath.system_rows WHERE name = 'table:price' FOR UPDATE")
+	f.server.Execute("CREATE TABLE added PARTITION OF prices FOR VALUES FROM (3000) TO (4000)")
+	writer := f.connect("BEGIN; INSERT INTO prices VALUES (3000, 1)")
+	f.execute(holder, "COMMIT")
+	c.requireRefusal("has a new partition with rows")
+	f.server.Execute("UPDATE prices SET cents = cents + 1")
+	c.requireRefusal("max_transaction_size")
+	c.waitUntil("the wait for the writer", func() bool {
+		_, isWaiting := c.loadDelayCauses.Load(c.tables.Load()["price"].getLoadID())
+		return isWaiting
+	})
+	f.execute(writer, "COMMIT")
+	c.requireRowsOfQuery(valueSQL)
+}
+
 func TestLargePartitionIsRemovedWithoutScan(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, rangeTable, plainMapping+", max_transaction_size: 16KiB")

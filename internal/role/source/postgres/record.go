@@ -15,9 +15,11 @@ import (
 const (
 	// recordPrefix and the name of a base table name the system row of its record.
 	recordPrefix = "table:"
-	// recordFormatVersion adds recordExtension. A record without one has initialRecordFormatVersion.
-	recordFormatVersion        = 4
-	initialRecordFormatVersion = 3
+	// A record has the earliest version with its fields. extendedRecordFormatVersion adds recordExtension, and
+	// recordFormatVersion its LeafLoadCount.
+	recordFormatVersion         = 5
+	extendedRecordFormatVersion = 4
+	initialRecordFormatVersion  = 3
 	// minRecordFormatVersion is the earliest whose shape is usable. It only lacks later fields.
 	minRecordFormatVersion = 2
 )
@@ -66,6 +68,9 @@ type recordExtension struct {
 	Suspension     string   `json:",omitempty"`
 	// AddedMembers holds the tablestatus.AddedField.Member of each column that was last added without a load.
 	AddedMembers []string `json:",omitempty"`
+	// LeafLoadCount grows with each record of one Token that begins a backlog for the rows of the UnconfirmedLeaves of
+	// the record before it. It needs version.LeafLoads.
+	LeafLoadCount uint64 `json:",omitempty"`
 }
 
 // decodeRecord returns a record without a shape for format version 1, and for a damaged one. That of an earlier release
@@ -85,6 +90,8 @@ func decodeRecord(encoded []byte) (*record, error) {
 func finishRecord(r record) *record {
 	if r.FormatVersion = recordFormatVersion; reflect.ValueOf(r.recordExtension).IsZero() {
 		r.FormatVersion = initialRecordFormatVersion
+	} else if r.LeafLoadCount == 0 {
+		r.FormatVersion = extendedRecordFormatVersion
 	}
 	// Strings and numbers always encode.
 	r.encoded, _ = json.Marshal(r)

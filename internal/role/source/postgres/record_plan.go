@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
@@ -97,7 +98,8 @@ func (r *reconciler) amendRecord(
 		}
 	}
 	slices.Sort(amended.UnconfirmedLeaves)
-	if previous.IsLoaded && previous.keepsRows(inspected.Mapping) {
+	isFollowed := previous.IsLoaded && previous.keepsRows(inspected.Mapping)
+	if isFollowed {
 		if remaining, removedOIDs := before.RemoveLeaves(after); a.mayRemoveLeaves(previous, inspected, removedOIDs) {
 			before = remaining
 		} else if count := countAddedColumns(previous, inspected); count > 0 {
@@ -116,10 +118,19 @@ func (r *reconciler) amendRecord(
 	if err = r.query(ctx, emptyLeavesSQL, []any{previous.UnconfirmedLeaves}, &areEmpty); isStatementError(err) {
 		err = nil
 	}
-	if !areEmpty {
-		cause = "table " + after.From + " has a new partition with rows"
+	switch {
+	case areEmpty:
+	case isFollowed && amended.Revision == previous.Revision && r.env.Endpoint.ClusterVersion.IsActive(version.LeafLoads):
+		amended.Revision++
+		amended.LeafLoadCount++
+	default:
+		cause = describeFilledLeaf(after)
 	}
 	return amended, cause, err
+}
+
+func describeFilledLeaf(shape *catalog.Shape) string {
+	return "table " + shape.From + " has a new partition with rows"
 }
 
 // mayRemoveLeaves reports whether the leaf index has the keys that have left the table with the leaves removedOIDs.

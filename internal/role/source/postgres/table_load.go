@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
@@ -65,6 +66,8 @@ func (l *loader) sortBacklog(ctx context.Context, sorted *sorter.Sorter, patches
 			}
 			return addRow(key, nil)
 		})
+	} else if l.table.start.Backlog.AddedLeaves != nil {
+		err = l.sortTable(ctx, sorted)
 	} else {
 		return false, nil
 	}
@@ -86,11 +89,12 @@ func (l *loader) deleteLeafEntries(ctx context.Context, patches *patchWriter) (e
 	return err
 }
 
+// sortTable reads only the AddedLeaves of a backlog that has any.
 func (l *loader) sortTable(ctx context.Context, sorted *sorter.Sorter) error {
 	if l.table.Shape == nil {
 		return nil
 	}
-	if l.table.record.isLoading() {
+	if l.table.record.isLoading() || l.table.start.Backlog.AwaitsWriters {
 		if err := l.waitForWriters(ctx); err != nil {
 			return err
 		}
@@ -98,6 +102,7 @@ func (l *loader) sortTable(ctx context.Context, sorted *sorter.Sorter) error {
 	l.metrics.scanCount.WithLabelValues(l.table.name).Inc()
 	return l.runReader(ctx, func(reader *tableReader) error {
 		sink := &tableSink{Sorter: sorted, name: l.table.name, hasLeafIndex: l.table.HasLeafIndex}
+		sink.leafOIDs = l.table.start.Backlog.AddedLeaves
 		return reader.readInChunks(ctx, sink, l.runHelper)
 	})
 }
@@ -191,6 +196,8 @@ type tableSink struct {
 	hasLeafIndex bool
 	// indexesFailures adds the rows of failureKeyPrefix, which a patch would write by itself.
 	indexesFailures bool
+	// leafOIDs, unless it is nil, holds the only leaves whose rows are added, in ascending order.
+	leafOIDs []uint32
 }
 
 // rowVisitor takes a nil value for an absent key.
@@ -201,6 +208,9 @@ func (s *tableSink) newVisitor() (rowVisitor, *sorter.Writer) {
 	writer := s.NewWriter()
 	var leafKey []byte
 	return func(leafOID uint32, key, value []byte) (err error) {
+		if _, isListed := slices.BinarySearch(s.leafOIDs, leafOID); !isListed && s.leafOIDs != nil {
+			return nil
+		}
 		if s.hasLeafIndex {
 			leafKey = appendLeafKey(leafKey[:0], s.name, leafOID, key)
 			err = writer.AddRow(leafKey, []byte{})

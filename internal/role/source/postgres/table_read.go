@@ -177,11 +177,21 @@ func (r *tableReader) checkColumns(fields []pgconn.FieldDescription) error {
 	return nil
 }
 
-// readFiles returns the page count of each leaf in ascending order, and the leaves' current files. hasMoved says
+// listLeaves returns leafOIDs, or all leaves of shape if that is nil.
+func listLeaves(shape *catalog.Shape, leafOIDs []uint32) []uint32 {
+	if leafOIDs == nil {
+		return slices.Collect(maps.Keys(shape.Leaves))
+	}
+	return leafOIDs
+}
+
+// readFiles returns the page count of each of listLeaves in ascending order, and their current files. hasMoved says
 // that the snapshot shows another file, in which case a table looks empty.
-func (r *tableReader) readFiles(ctx context.Context) (pageCounts []int, files []string, hasMoved bool, err error) {
+func (r *tableReader) readFiles(
+	ctx context.Context, leafOIDs []uint32,
+) (pageCounts []int, files []string, hasMoved bool, err error) {
 	leaves := []byte("0")
-	for oid := range r.shape.Leaves {
+	for _, oid := range listLeaves(r.shape, leafOIDs) {
 		leaves = fmt.Append(leaves, ",", oid)
 	}
 	err = r.runAndRollBack(ctx, func() error {
@@ -201,13 +211,14 @@ type helperRunner func(ctx context.Context, read readFunction) error
 
 type readFunction func(context.Context, *tableReader) error
 
-// listChunks returns the conditions that cover leaves with pageCounts, which are in ascending order.
-func listChunks(pageCounts []int) chan catalog.Condition {
+// listChunks returns the conditions that cover the pages below endPage of leaves with pageCounts, which are in
+// ascending order.
+func listChunks(pageCounts []int, endPage int) chan catalog.Condition {
 	var chunks []catalog.Condition
-	for page := 0; len(pageCounts) > 0 && page < pageCounts[len(pageCounts)-1]; {
+	for page := 0; len(pageCounts) > 0 && page < min(endPage, pageCounts[len(pageCounts)-1]); {
 		// Only the leaves with more pages take part.
 		endedCount, _ := slices.BinarySearch(pageCounts, page+1)
-		end := page + max(1, chunkPageCount/(len(pageCounts)-endedCount))
+		end := min(endPage, page+max(1, chunkPageCount/(len(pageCounts)-endedCount)))
 		bounds := [][]string{{fmt.Sprintf("(%d,0)", page), fmt.Sprintf("(%d,0)", end)}}
 		chunks, page = append(chunks, catalog.Condition{Comparisons: pageRange, Operands: bounds}), end
 	}
@@ -233,11 +244,16 @@ func (r *tableReader) readChunks(ctx context.Context, chunks <-chan catalog.Cond
 // readInChunks reads ranges of pages, on several connections. Outside a snapshot, a row can move between them only
 // through a change that the stream carries, or through a rewrite.
 func (r *tableReader) readInChunks(ctx context.Context, sink *tableSink, runHelper helperRunner) error {
-	pageCounts, files, _, err := r.readFiles(ctx)
+	pageCounts, files, _, err := r.readFiles(ctx, sink.leafOIDs)
+	endPage := slices.Max(append(pageCounts, 0))
+	if err == nil && sink.leafOIDs != nil {
+		// A statement reads its pages of every leaf, because the owner's function takes only the table.
+		pageCounts, _, _, err = r.readFiles(ctx, nil)
+	}
 	if err != nil {
 		return err
 	}
-	chunks := listChunks(pageCounts)
+	chunks := listChunks(pageCounts, endPage)
 	read := func(ctx context.Context, reader *tableReader) error { return reader.readChunks(ctx, chunks, sink) }
 	var helpers errgroup.Group
 	for range min(len(chunks), maxReaderCount, threads.Expand()) - 1 {
@@ -246,7 +262,7 @@ func (r *tableReader) readInChunks(ctx context.Context, sink *tableSink, runHelp
 	if err := cmp.Or(read(ctx, r), helpers.Wait()); err != nil {
 		return err
 	}
-	_, filesAfter, hasMoved, err := r.readFiles(ctx)
+	_, filesAfter, hasMoved, err := r.readFiles(ctx, sink.leafOIDs)
 	if err == nil && (hasMoved || !slices.Equal(filesAfter, files)) {
 		return fmt.Errorf("%w: it was rewritten meanwhile", errUnreadable)
 	}
@@ -258,9 +274,10 @@ func (r *tableReader) readInChunks(ctx context.Context, sink *tableSink, runHelp
 func (l *loader) waitForWriters(ctx context.Context) error {
 	defer l.loadDelayCauses.Delete(l.table.getLoadID())
 	var writers []string
+	leafOIDs := listLeaves(l.table.Shape, l.table.start.Backlog.AddedLeaves)
 	for {
 		var processIDs string
-		err := l.conn.QueryRow(ctx, writersSQL, slices.Collect(maps.Keys(l.table.Shape.Leaves)), writers).Scan(&writers, &processIDs)
+		err := l.conn.QueryRow(ctx, writersSQL, leafOIDs, writers).Scan(&writers, &processIDs)
 		if err != nil || len(writers) == 0 {
 			return err
 		}

@@ -70,13 +70,17 @@ type startIndexes struct {
 	AddedFields []tablestatus.AddedField `json:",omitempty"`
 }
 
-// backlog is the last load that a commit of the stream began, without a record.
+// backlog is the last load that a commit of the stream began, without a new token.
 type backlog struct {
 	Index freshness.CommitIndex
 	// Cause is empty once it has ended.
 	Cause string
 	// Leaves, unless it is nil, says that it only has to delete the rows of these.
 	Leaves []uint32
+	// AddedLeaves, unless it is nil, says that it only has to read the rows of these.
+	AddedLeaves []uint32 `json:",omitempty"`
+	// AwaitsWriters says that the stream omits some changes of transactions that were open at Index.
+	AwaitsWriters bool `json:",omitempty"`
 }
 
 // clone returns a state that the caller may change.

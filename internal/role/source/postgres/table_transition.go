@@ -57,7 +57,10 @@ func (d *decoder) applyRecord(index freshness.CommitIndex, name string, encoded 
 			state.start.AddedFields = append(state.start.AddedFields, field)
 		}
 	}
-	if removedOIDs == nil && len(addedColumns) == 0 {
+	if next.LeafLoadCount != previous.LeafLoadCount {
+		begun := backlog{Cause: describeFilledLeaf(next.Shape), AddedLeaves: previous.UnconfirmedLeaves, AwaitsWriters: true}
+		return d.beginBacklog(index, state, begun, nil)
+	} else if removedOIDs == nil && len(addedColumns) == 0 {
 		return d.replaceState(index, state)
 	} else if previous.isLoading() {
 		return d.beginBacklog(index, state, backlog{Cause: "its columns or partitions changed during a backlog"}, nil)
@@ -91,13 +94,14 @@ func (d *decoder) beginLoad(index freshness.CommitIndex, name string, previous *
 	return d.replaceState(index, state)
 }
 
-// beginBacklog starts a load of table without a record, because the changes of the commit at index cannot be published
-// with it. log may be nil, or holds those changes.
+// beginBacklog starts a load of table without a new token, because the changes of the commit at index cannot be
+// published with it. log may be nil, or holds those changes.
 func (d *decoder) beginBacklog(index freshness.CommitIndex, table *tableState, begun backlog, log *changeLog) error {
 	state := table.clone()
 	if table.isLoading() {
 		// More rows are outdated than those of this commit.
-		begun.Leaves, log = nil, nil
+		begun.Leaves, begun.AddedLeaves, log = nil, nil, nil
+		begun.AwaitsWriters = begun.AwaitsWriters || table.start.Backlog.AwaitsWriters
 	} else {
 		state.start.IsStaging = true
 	}
@@ -114,7 +118,9 @@ func (d *decoder) beginBacklog(index freshness.CommitIndex, table *tableState, b
 // can still mark the record as loaded.
 func (d *decoder) restartLoad(index freshness.CommitIndex, table *tableState) error {
 	next := table.clone()
-	next.start.Backlog, next.backlogLog = backlog{Index: index, Cause: cmp.Or(table.start.Backlog.Cause, table.Cause)}, nil
+	restarted := &next.start.Backlog
+	restarted.Index, restarted.Cause = index, cmp.Or(restarted.Cause, table.Cause)
+	restarted.Leaves, next.backlogLog = nil, nil
 	return d.replaceState(index, next)
 }
 
