@@ -149,13 +149,20 @@ func (s *stage) applyEvaluations(row *affectedRow) {
 	}
 }
 
+// collectAffectedKeys also removes each pending change that affects no key, if the stage has groups. Otherwise the
+// version of an output row is that of its inputs.
 func (s *stage) collectAffectedKeys() {
+	keptCount := 0
 	s.visitPendingRows(tiered.AllTiers, func(stored *rowtable.Cursor, input *change.Change) {
 		if stored.Version == 0 || input.Kind != change.KindSet || !s.readsBaseTable(input.Key) ||
 			s.view.DependsOnDifference(string(keyspace.GetTable(input.Key)), stored.Value, input.Value) {
 			s.addKeysAffectedBy(input.Key)
+		} else if s.groups != nil {
+			return
 		}
+		s.pending[keptCount], keptCount = *input, keptCount+1
 	})
+	s.pending = slices.Delete(s.pending, keptCount, len(s.pending))
 	slices.SortFunc(s.affectedKeys, bytes.Compare)
 	s.affectedKeys = slices.CompactFunc(s.affectedKeys, bytes.Equal)
 }
