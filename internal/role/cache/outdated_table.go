@@ -96,7 +96,14 @@ func (t *tableRead) observeOutdatedTable(observed *readConditions) {
 	if statuses := d.rows.LoadStatuses(); statuses != nil {
 		t.combineStatuses(statuses)
 	}
-	if !t.isOutdated() {
+	if !t.isOutdated() && t.cause.code == lookup.CodeTableUnavailable && !observed.isComplete && !t.isRange &&
+		!t.status.IsRefused() && t.statusRetryCount < maxStatusRetries {
+		// The upstream is in a moment of DDL that the stream has left or not reached.
+		t.cause, t.hasWaitedForTable, t.statusRetryCount = failure{}, true, t.statusRetryCount+1
+		observed.isTerminated, observed.mayEscalate = false, false
+		observed.isAhead, t.requiredIndex = true, d.rows.GetPosition()+1
+		return
+	} else if !t.isOutdated() {
 		// The fills that have failed meanwhile are worth repeating.
 		for i := 0; i < len(t.tasks) && t.hasWaitedForTable; i++ {
 			t.tasks[i].isExhausted = false

@@ -42,6 +42,8 @@ type tableRead struct {
 	hasDelegated  bool
 	// hasWaitedForTable says that the read has waited for an outdated table.
 	hasWaitedForTable bool
+	// statusRetryCount counts those waits that followed an upstream's refusal which the stream did not explain.
+	statusRetryCount int
 	// wasPostponed says that it has been in the warmQueue.
 	wasPostponed bool
 	// hasLargeValue says that a shared fill has no room for one of the keys.
@@ -285,7 +287,7 @@ func (t *tableRead) release() {
 	if cap(t.arena.Storage)+cap(t.rows.inputs.Arena.Storage) > maxPooledBytes {
 		t.arena, t.rows = lookup.Arena{}, rowComputation{}
 	}
-	t.hasDelegated, t.hasWaitedForTable, t.wasPostponed = false, false, false
+	t.hasDelegated, t.hasWaitedForTable, t.wasPostponed, t.statusRetryCount = false, false, false, 0
 	t.tableState, t.tasks, t.hasEscalated, t.hasLargeValue, t.cause = tableState{}, t.tasks[:0], false, false, failure{}
 }
 

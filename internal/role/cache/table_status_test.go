@@ -65,6 +65,23 @@ func TestWaitingReadTakesTheNextValueAfterTheSwitch(t *testing.T) {
 	})
 }
 
+func TestFillIsRepeatedAfterDDLThatTheStreamHasLeft(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		valid := c.model.commitWrite("_table:price", "")
+		status := tablestatus.Status{Cause: "DDL", LastValid: tablestatus.Interval{From: valid, Through: valid}}
+		c.model.commitWrite("_table:price", string(status.Encode()), "price:a", "1")
+		time.Sleep(settleDelay)
+		setLag(c.replicas, time.Minute)
+		c.model.commitWrite("_table:price", "")
+		time.Sleep(settleDelay)
+		time.AfterFunc(20*time.Millisecond, func() {
+			setLag(c.replicas, 0)
+			c.model.commitWrite("price:b", "2")
+		})
+		require.Equal(t, "1", string(c.requireFresh(0, "price:a", 0).Value))
+	})
+}
+
 func TestFillFromBeforeAnUnseenRefusalIsNotPatched(t *testing.T) {
 	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
 		c.model.commitWrite("_table:price", "", "price:a", "1")
