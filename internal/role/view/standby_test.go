@@ -63,21 +63,21 @@ func TestPreparationOutlastsAStallOfTheSource(t *testing.T) {
 		a.env.Config.Store(parseWithBuiltViews(t, fmt.Sprintf(copyViewYAML, "row.cents")))
 		time.Sleep(time.Second)
 		budget, names := a.getWorkers()["copy"].getBudget(), []string{"copy"}
+		c.source.snapshotDelay.Store(int64(time.Minute))
+		c.head.snapshotDelay.Store(int64(time.Minute))
 		for _, step := range []struct {
-			isStalled bool
-			expected  PreparationProgress
+			isStalledNext bool
+			expected      PreparationProgress
 		}{
 			{true, PreparationProgress{BuildingViews: names}},
 			{false, PreparationProgress{BuildingViews: names, StalledViews: names}},
 			{false, PreparationProgress{BuildingViews: names}},
 		} {
-			for _, upstream := range []*fakeUpstream{c.source, c.head} {
-				upstream.snapshotDelay.Store(int64(time.Minute))
-				upstream.isStalled.Store(step.isStalled)
-			}
 			actual, err := a.PrepareViews(t.Context(), parseWithBuiltViews(t, fmt.Sprintf(copyViewYAML, "row.unit")))
 			require.NoError(t, err)
 			require.Equal(t, step.expected, actual)
+			c.source.isStalled.Store(step.isStalledNext)
+			c.head.isStalled.Store(step.isStalledNext)
 			time.Sleep(budget + time.Second)
 		}
 	})

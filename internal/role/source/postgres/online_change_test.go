@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -136,13 +137,24 @@ func TestRemovedPartitionDeletesOnlyItsKeys(t *testing.T) {
 	a.requireReadable(start)
 }
 
+// waitForWaitingLoad returns once one of connectors has a load with cause that waits for open transactions.
+func waitForWaitingLoad(cause string, connectors ...*runningConnector) {
+	connectors[0].waitUntil("the wait for a writer", func() bool {
+		return slices.ContainsFunc(connectors, func(c *runningConnector) bool {
+			table := c.tables.Load()["price"]
+			_, isWaiting := c.loadDelayCauses.Load(table.getLoadID())
+			return isWaiting && strings.Contains(table.describeRefusal(), cause)
+		})
+	})
+}
+
 func TestNewPartitionWithRowsIsLoadedAlone(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, rangeTable, plainMapping)
 	a := f.startConnector("a").waitUntilFresh()
 	f.url += immediateStreaming
 	b, start := f.startConnector("b").waitUntilFresh(), a.GetPosition()
-	// A load of the whole table would wait for this transaction, and lose the change without that wait.
+	// A load of the whole table would wait for this transaction.
 	otherWriter := f.connect("BEGIN; UPDATE prices SET cents = -1 WHERE id = 5")
 	f.server.Execute(`CREATE TABLE added (LIKE prices INCLUDING ALL); INSERT INTO added SELECT generate_series(3000, 3999), 1;
 		ALTER TABLE prices ATTACH PARTITION added FOR VALUES FROM (3000) TO (4000)`)
@@ -156,14 +168,11 @@ func TestNewPartitionWithRowsIsLoadedAlone(t *testing.T) {
 		ALTER TABLE prices ATTACH PARTITION later FOR VALUES FROM (4000) TO (5000)`)
 	writer := f.connect("BEGIN; UPDATE prices SET cents = 2 WHERE id = 4000; INSERT INTO prices VALUES (4010, 2)")
 	f.execute(holder, "COMMIT")
-	a.requireRefusal("has a new partition with rows")
+	waitForWaitingLoad("has a new partition with rows", a, b)
 	f.server.Execute("DELETE FROM prices WHERE id IN (6, 4001)", "UPDATE prices SET cents = 3 WHERE id IN (7, 4002)")
 	b.stop()
 	b = f.startConnector("b")
-	a.waitUntil("the wait for the writer", func() bool {
-		_, isWaiting := a.loadDelayCauses.Load(a.tables.Load()["price"].getLoadID())
-		return isWaiting
-	})
+	waitForWaitingLoad("has a new partition with rows", a, b)
 	f.execute(writer, "DELETE FROM prices WHERE id = 4003; COMMIT")
 	a.requireRowsOfQuery(valueSQL)
 	b.requireRowsOfQuery(valueSQL)
@@ -184,13 +193,9 @@ func TestBacklogDuringLoadOfNewPartitionLosesNoChange(t *testing.T) {
 	f.server.Execute("CREATE TABLE added PARTITION OF prices FOR VALUES FROM (3000) TO (4000)")
 	writer := f.connect("BEGIN; INSERT INTO prices VALUES (3000, 1)")
 	f.execute(holder, "COMMIT")
-	c.requireRefusal("has a new partition with rows")
+	waitForWaitingLoad("has a new partition with rows", c)
 	f.server.Execute("UPDATE prices SET cents = cents + 1")
-	c.requireRefusal("max_transaction_size")
-	c.waitUntil("the wait for the writer", func() bool {
-		_, isWaiting := c.loadDelayCauses.Load(c.tables.Load()["price"].getLoadID())
-		return isWaiting
-	})
+	waitForWaitingLoad("max_transaction_size", c)
 	f.execute(writer, "COMMIT")
 	c.requireRowsOfQuery(valueSQL)
 }
