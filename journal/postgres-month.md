@@ -70,3 +70,50 @@ So it came near a budget only in A, that of 2 s, and explains few of the refusal
 
 - A run of 10 M rows, one with 16 cores, and one with connectors killed at a size whose repricing is staged, from about 3 M rows.
 - Skip the evaluation of a staged row whose members that a view reads are unchanged. That should remove most of the cost of a mapping change.
+
+## Second round
+
+At e6e481a9, with 1 M rows on four cores, only the aisles were refused: 84.2% fresh over all events, all of it in the repricing (10.2 s) and the mapping change (11.8 s).
+Runs with killed connectors added the new partitions, and one run a single read at the added columns.
+
+| cause | change | gain |
+| --- | --- | --- |
+| `cluster up` gave the builder one thread, so three views took turns. | It gets up to four. A light one still uses one. Its cost in the mix was not measured. | With the next, the repricing fell from 10.2 to 4.8 s. |
+| The cleanup after a mapping change rewrites every row, and a view with joins evaluated each twice. So did `aisle_by_name` in a repricing, although it reads no price. | A row whose read fields have the same text affects no key, and a view with groups does not store it. The comparison is the evaluator's own scan, and replaces two maps for each staged row. | The mapping change fell from 11.8 to 0.26 s. `BenchmarkRepricing`, in which every row matters, took 10.8 instead of 11.6 CPU seconds, from a prefetch of the rows to write. |
+| A profile of a staged repricing showed the cleanup competing with the views, which also had to apply it before they were current. The switch built a map of all held keys, and reversed their order before two sorts. | The cleanup runs at 4 MiB/s instead of 96, and the held rows are sorted once. | Not timed alone. The map took 0.6 of the builder's 10.7 CPU seconds. |
+| A partition that is written right after its creation reloaded its table: 3.6 s for 71,000 orders and their items, with a budget of 2 s. | [Only that partition is loaded.](#a-new-partition-with-rows) | 65 ms for one of 1,000 rows in its test. |
+| A builder refused a fill in the milliseconds for which any DDL outdates a table, while the cache's stream was before or after them. | The cache waits for its next position and asks again, twice, as it does for a page. | One refusal in six runs had this cause. |
+
+Three alternating runs on a 32-core AMD EPYC machine that ran nothing else, with the clusters side by side on separate cores. They ended after the mapping change. A cell has the
+time until every view had the event, and the fresh share of the aisles during it.
+
+| | e6e481a9 | now |
+| --- | --- | --- |
+| 1 M rows, 4 cores: repricing | 12.8, 9.9, 7.7 s; 48, 66, 78% | 6.9, 4.1, 4.6 s; 83, 100, 100% |
+| mapping change | 3.2, 8.1, 6.2 s; 100, 81, 90% | 0.03-0.05 s; 99.0, 100, 100% |
+| 1 M rows, 8 cores: repricing | 7.5, 5.2, 3.9 s; 78, 97, 100% | 4.1, 2.7, 2.7 s; 100% |
+| mapping change | 3.1, 3.5, 2.1 s; 100% | 0.04-0.08 s; 100% |
+| 4 M rows, 20 cores: repricing | not run | 16.2, 15.0, 16.3 s; 52, 57, 53% |
+
+The first run on four cores also refused other paths in the repricing: 3 to 17% of each before, and 13 reads now, when `pg_recvlogical` was 2.25 s late. The three refusals in its mapping change were not traced.
+
+On four cores that other work loaded to averages of 50 to 220, a whole month had 97.2% fresh aisles and 99.97% fresh orders, before the last change of the table. With a connector killed in each event it had 94.7% and 100%.
+One of the latter's refusals was of a joined view's row that had changed during the rewrite of the stock, as documented. Every key equalled SQL after both, and after one with kills and a staged repricing, which preceded the load of single partitions.
+
+### A new partition with rows
+
+| option | outcome |
+| --- | --- |
+| A new token, with a hint that only some leaves need a scan. Earlier connectors could ignore it. | Wrong. A new token drops the changes of every open transaction on every leaf, and leaves them to the load. |
+| **A backlog under the same token, which a counter in the record begins.** | Chosen. The stream lacks only changes of the new leaf, so the load waits only for its writers. A backlog that replaces it reads the whole table, and inherits that wait. It needs a cluster version. |
+
+The owner's function takes no leaf, so a statement still reads the same pages of every leaf, and the connector discards their rows. An attached partition of the usual size thus costs the server a whole scan.
+`TestRandomStatementsMatchSQL` got a statement that replaces a partition by one with rows, and passed 24 seeds with partitions.
+
+### What remains
+
+The target is still missed by a repricing. A view spends about 10 µs on each changed row, and its profile is flat: two evaluations take half, the sorted entries a quarter to a third, and
+the writes of the rows, the sorts and the collector the rest. Only the evaluations are parallel, so more cores do not help one view. To meet a budget of 5 s at any size, the connectors
+would have to stage a transaction while it runs, and a view would have to apply the staged rows to a second version of its groups before the switch. Neither is built.
+
+A larger limit for the rows that change together with DDL was rejected by reasoning. A connector reads each of them before it publishes the commit, so 64 MiB of them would age every table by seconds.

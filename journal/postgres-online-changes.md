@@ -105,7 +105,7 @@ A later load is slower, because it reads and compacts the two versions that each
 
 - Stage a transaction while it runs. Its row locks keep other writers off those keys, so the table could stay current until the commit. A path without `degrade` is refused
   now if the staging outlasts its budget.
-- Load only the partition that was attached, truncated or rewritten. The leaf index has its earlier keys.
+- Load only the partition that was attached, truncated or rewritten. The leaf index has its earlier keys. An attached one [now is](postgres-month.md#a-new-partition-with-rows).
 
 ## Tests
 

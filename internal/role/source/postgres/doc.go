@@ -36,7 +36,7 @@
 //   - An outdated table has the rows of its last valid index, and a transaction of any size appears at one index
 //     (TestRandomStatementsMatchSQL, TestLargeTransactionAppearsAtOneIndex).
 //   - An added column and a removed partition load nothing (TestAddedColumnNeedsNoLoad,
-//     TestRemovedPartitionDeletesOnlyItsKeys).
+//     TestRemovedPartitionDeletesOnlyItsKeys). A new one loads only itself (TestNewPartitionWithRowsIsLoadedAlone).
 //   - DDL refuses only its table, and a bad row only its key (TestSchemaChangesReloadOnlyTheirTable,
 //     TestRowAboveTheLimitRefusesOnlyItsKey).
 //   - A change of a rolled-back savepoint is never published (TestSpilledSavepointIsRolledBack).
