@@ -101,9 +101,9 @@ func (w *worker) canShrink() bool {
 }
 
 // checkMemory evicts the largest view if the views exceed the limit. The standby ones whose time ends first, and then
-// one with extra bytes, come before it, so that adding a view cannot stop one that has readers. If that is w, it waits for the end of ctx, so w cannot
-// grow meanwhile. It returns the error of ctx. Between transactions, where w grows little, it leaves the excess to the views
-// that are about to move to disk.
+// one with extra bytes, come before it, so that adding a view cannot stop one that has readers. If that is w, it waits
+// for the end of ctx, so w cannot grow meanwhile. It returns the error of ctx. Between transactions, where w grows
+// little, it leaves the excess to the views that are about to move to disk.
 func (w *worker) checkMemory(ctx context.Context, isBetweenTransactions bool) error {
 	// This precedes the check, so that the excess is never that of a standby worker which has ended since.
 	b, standbyWorkers := w.builder, w.builder.getStandbyWorkers()
@@ -116,7 +116,8 @@ func (w *worker) checkMemory(ctx context.Context, isBetweenTransactions bool) er
 		workers = slices.Collect(maps.Values(b.getWorkers()))
 	} else {
 		firstEnd := slices.MinFunc(workers, compareStandbyEnds).getStandbyEnd()
-		workers = slices.DeleteFunc(workers, func(standby *worker) bool { return standby.getStandbyEnd().After(firstEnd) })
+		workers = slices.DeleteFunc(workers,
+			func(standby *worker) bool { return standby.getStandbyEnd().After(firstEnd) })
 	}
 	if len(workers) == 0 {
 		return ctx.Err()

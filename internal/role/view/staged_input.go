@@ -156,7 +156,8 @@ func appendLastChanges(output, changes change.Batch, index freshness.CommitIndex
 		return cmp.Or(compareKeys(a, b), b.changeOffset-a.changeOffset)
 	})
 	output = slices.Grow(output, len(changes))
-	for _, location := range slices.CompactFunc(locations, func(a, b keyLocation) bool { return compareKeys(a, b) == 0 }) {
+	locations = slices.CompactFunc(locations, func(a, b keyLocation) bool { return compareKeys(a, b) == 0 })
+	for _, location := range locations {
 		next, _ := changes[location.changeOffset:].CutFirst()
 		next.Index = index
 		output = output.Append(next)

@@ -48,7 +48,8 @@ views:
 
 func TestSwitchAppliesTheLastValueOfEachKey(t *testing.T) {
 	a, b, c := []byte("price:a"), []byte("price:b"), []byte("price:c")
-	held := change.Batch(nil).AppendSet(1, b, a).AppendSet(2, a, b).AppendDelete(2, c).AppendDelete(3, b).AppendSet(4, c, c)
+	held := change.Batch(nil).AppendSet(1, b, a).AppendSet(2, a, b).AppendDelete(2, c).
+		AppendDelete(3, b).AppendSet(4, c, c)
 	require.Equal(t, change.Batch(nil).AppendSet(9, a, b).AppendDelete(9, b).AppendSet(9, c, c),
 		appendLastChanges(nil, held, 9))
 }

@@ -156,7 +156,8 @@ func TestNewPartitionWithRowsIsLoadedAlone(t *testing.T) {
 	b, start := f.startConnector("b").waitUntilFresh(), a.GetPosition()
 	// A load of the whole table would wait for this transaction.
 	otherWriter := f.connect("BEGIN; UPDATE prices SET cents = -1 WHERE id = 5")
-	f.server.Execute(`CREATE TABLE added (LIKE prices INCLUDING ALL); INSERT INTO added SELECT generate_series(3000, 3999), 1;
+	f.server.Execute(`CREATE TABLE added (LIKE prices INCLUDING ALL);
+		INSERT INTO added SELECT generate_series(3000, 3999), 1;
 		ALTER TABLE prices ATTACH PARTITION added FOR VALUES FROM (3000) TO (4000)`)
 	a.requireRowsOfQuery(valueSQL)
 	f.execute(otherWriter, "COMMIT")
@@ -164,7 +165,8 @@ func TestNewPartitionWithRowsIsLoadedAlone(t *testing.T) {
 
 	// The lock delays the records, so the stream omits the first changes of the writer.
 	holder := f.connect("BEGIN; SELECT FROM freshpath.system_rows WHERE name = 'table:price' FOR UPDATE")
-	f.server.Execute(`CREATE TABLE later (LIKE prices INCLUDING ALL); INSERT INTO later SELECT generate_series(4000, 4009), 1;
+	f.server.Execute(`CREATE TABLE later (LIKE prices INCLUDING ALL);
+		INSERT INTO later SELECT generate_series(4000, 4009), 1;
 		ALTER TABLE prices ATTACH PARTITION later FOR VALUES FROM (4000) TO (5000)`)
 	writer := f.connect("BEGIN; UPDATE prices SET cents = 2 WHERE id = 4000; INSERT INTO prices VALUES (4010, 2)")
 	f.execute(holder, "COMMIT")

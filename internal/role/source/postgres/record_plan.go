@@ -120,7 +120,8 @@ func (r *reconciler) amendRecord(
 	}
 	switch {
 	case areEmpty:
-	case isFollowed && amended.Revision == previous.Revision && r.env.Endpoint.ClusterVersion.IsActive(version.LeafLoads):
+	case isFollowed && amended.Revision == previous.Revision &&
+		r.env.Endpoint.ClusterVersion.IsActive(version.LeafLoads):
 		amended.Revision++
 		amended.LeafLoadCount++
 	default:

@@ -58,7 +58,8 @@ func (d *decoder) applyRecord(index freshness.CommitIndex, name string, encoded 
 		}
 	}
 	if next.LeafLoadCount != previous.LeafLoadCount {
-		begun := backlog{Cause: describeFilledLeaf(next.Shape), AddedLeaves: previous.UnconfirmedLeaves, AwaitsWriters: true}
+		begun := backlog{Cause: describeFilledLeaf(next.Shape), AwaitsWriters: true}
+		begun.AddedLeaves = previous.UnconfirmedLeaves
 		return d.beginBacklog(index, state, begun, nil)
 	} else if removedOIDs == nil && len(addedColumns) == 0 {
 		return d.replaceState(index, state)
