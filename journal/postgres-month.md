@@ -100,6 +100,9 @@ The first run on four cores also refused other paths in the repricing: 3 to 17% 
 On four cores that other work loaded to averages of 50 to 220, a whole month had 97.2% fresh aisles and 99.97% fresh orders, before the last change of the table. With a connector killed in each event it had 94.7% and 100%.
 One of the latter's refusals was of a joined view's row that had changed during the rewrite of the stock, as documented. Every key equalled SQL after both, and after one with kills and a staged repricing, which preceded the load of single partitions.
 
+With 150,000 rows, kills and a staged repricing, every key equalled SQL after each event. Its mapping change refused four reads of aisles with "value not fetched" at an age of 333 ms.
+Ten runs of that event alone, without the repeated fill, did not show that refusal. Its cause is unknown, and may be one of these changes.
+
 ### A new partition with rows
 
 | option | outcome |
