@@ -34,6 +34,7 @@ type commands struct {
 	Node       nodeCommand       `cmd:"" help:"Run one node, from a topology file or a seed address."`
 	Status     statusCommand     `cmd:"" help:"Show the fleet by path, region and role, and the cause of any staleness."`
 	Explain    explainCommand    `cmd:"" help:"Show a key's route, the age that each layer added, and why it is refused or degraded."`
+	Verify     verifyCommand     `cmd:"" help:"Compare the answers of every cache of a live cluster with its source."`
 	Get        getCommand        `cmd:"" help:"Read keys, with their age."`
 	Range      rangeCommand      `cmd:"" help:"Read a page of the rows with a prefix, or of a group of an ordered view."`
 	Set        setCommand        `cmd:"" help:"Write a key."`
