@@ -83,7 +83,7 @@ func (a *audit) writeCanary(ctx context.Context) {
 			continue
 		}
 		c.acknowledgements.recordCommit(c.sequence, a.clock.Now())
-		a.updateTotals(func(report *Report) { report.CanaryCount++ })
+		a.countCanaryWrite()
 	}
 }
 

@@ -112,9 +112,10 @@ type Report struct {
 
 // recorder accumulates a Report and its metrics. It is safe for concurrent use.
 type recorder struct {
-	rowCounts, violationCounts *prometheus.CounterVec
-	provenAges                 *prometheus.HistogramVec
-	slotCounts                 *prometheus.GaugeVec
+	rowCounts, violationCounts            *prometheus.CounterVec
+	provenAges                            *prometheus.HistogramVec
+	slotCounts                            *prometheus.GaugeVec
+	canaryWrites, sqlRows, sourceFailures prometheus.Counter
 
 	mutex      sync.Mutex
 	totals     Report
@@ -139,6 +140,15 @@ func newRecorder(registerer prometheus.Registerer) *recorder {
 		slotCounts: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "freshpath_verify_sampled_slots", Help: "Slots whose rows can be compared now.",
 		}, []string{"table"}),
+		canaryWrites: factory.NewCounter(prometheus.CounterOpts{
+			Name: "freshpath_verify_canary_writes_total", Help: "Acknowledged writes of the canary.",
+		}),
+		sqlRows: factory.NewCounter(prometheus.CounterOpts{
+			Name: "freshpath_verify_sql_rows_total", Help: "Rows of the connectors that were compared with SQL.",
+		}),
+		sourceFailures: factory.NewCounter(prometheus.CounterOpts{
+			Name: "freshpath_verify_source_failures_total", Help: "Failed canary writes and comparisons with SQL.",
+		}),
 		tables: map[string]*TableReport{}, caches: map[string]*CacheReport{}, kindCounts: map[Kind]int{},
 	}
 }
@@ -228,6 +238,17 @@ func (r *recorder) buildReport() Report {
 	return report
 }
 
+func (r *recorder) countCanaryWrite() {
+	r.canaryWrites.Inc()
+	r.updateTotals(func(report *Report) { report.CanaryCount++ })
+}
+
+func (r *recorder) countSQLRow() {
+	r.sqlRows.Inc()
+	r.updateTotals(func(report *Report) { report.SQLRowCount++ })
+}
+
 func (r *recorder) recordSourceFailure(cause error) {
+	r.sourceFailures.Inc()
 	r.updateTotals(func(report *Report) { report.LastSourceFailure = cause.Error() })
 }

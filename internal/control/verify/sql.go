@@ -57,7 +57,7 @@ func (a *audit) compareRowsWithSQL(ctx context.Context, s *sample, keys []string
 		if !s.slots.Contains(keyspace.ComputeSlot([]byte(key))) || viewlang.IsFailure(value) {
 			continue
 		}
-		a.updateTotals(func(report *Report) { report.SQLRowCount++ })
+		a.countSQLRow()
 		versions := s.listVersions(key, first, last)
 		// Caches refuse a failed row.
 		if !slices.ContainsFunc(versions, func(version rowVersion) bool {
