@@ -69,19 +69,19 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if c.Duration > 0 {
 		defer time.AfterFunc(c.Duration, cancel).Stop()
 	}
-	report, err := verify.Run(ctx, verify.Options{
+	report, runErr := verify.Run(ctx, verify.Options{
 		Document: document, Rate: c.Rate, MaxMemory: int(c.maxMemoryBytes), CanaryTable: c.CanaryTable,
 		PostgresURL: c.Postgres, Metrics: registry, OnViolation: printViolation,
 	})
-	if err != nil {
-		return err
+	if runErr != nil && len(report.Tables) == 0 {
+		return runErr
 	}
 	if c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(report)
 	} else {
 		err = printVerifyReport(&report)
 	}
-	return cmp.Or(err, c.judgeReport(&report))
+	return cmp.Or(runErr, err, c.judgeReport(&report))
 }
 
 func (c *verifyCommand) judgeReport(report *verify.Report) error {

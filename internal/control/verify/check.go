@@ -6,6 +6,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // checkLabel returns nil unless l contradicts path, or minAge, which is a lower bound of the true age. evidence names
@@ -41,6 +42,9 @@ func (s *sample) checkRow(actual *answeredRow, asOf freshness.CommitIndex) *Viol
 	expected := s.findVersion(actual.Key, asOf)
 	violation := &Violation{Kind: KindValue, Key: actual.Key}
 	switch {
+	case s.table.View != nil && s.table.View.CanEscalate && viewlang.IsFailure([]byte(expected.value)):
+		// One input can fail a range of a pipeline's rows, whereas a cache computes each of them alone.
+		return nil
 	case actual.Found != expected.isFound || actual.Found && actual.Value != expected.value:
 		violation.Detail = fmt.Sprintf("the answer has %s, but the source has %s",
 			describeRow(actual.Value, actual.Found), describeRow(expected.value, expected.isFound))

@@ -13,6 +13,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/members"
 	"github.com/betterfield/freshpath/internal/stream"
 )
 
@@ -23,7 +24,7 @@ const (
 	// A sample that exceeds its memory within minSampleDuration is followed by one with fewer slots.
 	minSampleDuration = time.Minute
 	slotDivisor       = 8
-	// A table's snapshots take at most one part in snapshotSpacing of the time, unless they are too large to finish.
+	// The next snapshot of a table starts no sooner than snapshotSpacing times the duration of a complete one.
 	snapshotSpacing = 20
 	restartDelay    = 500 * time.Millisecond
 	// sourceBudget is that of the subscriptions. It makes them leave a member that lags by about a quarter of it.
@@ -40,15 +41,15 @@ func (a *audit) auditTable(ctx context.Context, table *config.Table) {
 	for watch.Sleep(ctx, delay) {
 		start = start % keyspace.SlotCount / slotCount * slotCount
 		s := a.newSample(table, keyspace.SlotRange{Start: keyspace.Slot(start), End: keyspace.Slot(start + slotCount)})
-		startedAt := time.Now()
 		loadDuration, err := a.runSample(ctx, s)
-		isTooLarge := errors.Is(err, errMemoryLimit) && time.Since(startedAt) < minSampleDuration+loadDuration
-		start, delay = start+slotCount, max(restartDelay, snapshotSpacing*loadDuration-time.Since(startedAt))
+		elapsed := time.Since(cmp.Or(s.loadStartedAt, time.Now()))
+		isTooLarge := errors.Is(err, errMemoryLimit) && elapsed < minSampleDuration+loadDuration
+		start, delay = start+slotCount, max(restartDelay, snapshotSpacing*loadDuration-elapsed)
 		switch {
 		case ctx.Err() != nil:
 		case isTooLarge && slotCount == 1:
 			a.recordSample(table, 0, fmt.Sprintf("one slot needs over %d bytes: raise --max-memory", s.maxBytes))
-			delay = max(delay, minSampleDuration)
+			delay = max(minSampleDuration, snapshotSpacing*elapsed)
 		case isTooLarge:
 			slotCount = max(1, slotCount/slotDivisor)
 			start += rand.IntN(keyspace.SlotCount)
@@ -70,12 +71,15 @@ func (a *audit) newSample(table *config.Table, slots keyspace.SlotRange) *sample
 // unless its snapshot was complete.
 func (a *audit) runSample(ctx context.Context, s *sample) (loadDuration time.Duration, err error) {
 	sampleCtx, cancel := context.WithCancel(ctx)
+	// The order spreads the tables over the members.
+	sources := stream.NewCandidates(members.List(a.document.Topology))
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	follower := stream.NewFollower(stream.Host{
 		Clock: a.clock, Dialer: a.verifier, HasSettings: func(freshness.SettingsVersion) bool { return true },
 		ReportConflict: func(_ context.Context, point freshness.LineagePoint) { a.reportConflict(ctx, s, point) },
 	}, stream.FollowerOptions{
 		Request:        stream.Request{Filter: s.buildFilter(), Reset: stream.ResetToSnapshot},
-		ListCandidates: func() []stream.Candidate { return a.sources },
+		ListCandidates: func() []stream.Candidate { return sources },
 		GetBudget:      func() time.Duration { return sourceBudget }, Sink: s, Tracker: s.tracker,
 	})
 	var tasks sync.WaitGroup

@@ -20,7 +20,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/members"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -125,7 +124,6 @@ type audit struct {
 	document *settings.Document
 	config   *config.Config
 	caches   []*cacheNode
-	sources  []stream.Candidate
 	commits  timeline
 	// endAudit starts the next audit.
 	endAudit context.CancelFunc
@@ -143,10 +141,7 @@ func (v *verifier) runAudit(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	placement := v.Document.Topology
-	a := &audit{
-		verifier: v, document: v.Document, config: cfg, endAudit: cancel,
-		sources: stream.NewCandidates(members.List(placement)),
-	}
+	a := &audit{verifier: v, document: v.Document, config: cfg, endAudit: cancel}
 	for _, member := range placement.SelectNodes(func(n *topology.Node) bool { return n.Role == topology.RoleCache }) {
 		a.caches = append(a.caches, &cacheNode{Node: member, client: v.httpClient, clock: v.clock})
 	}
