@@ -89,7 +89,8 @@ func (c *verifyCommand) judgeReport(report *verify.Report) error {
 	case report.ViolationCount > 0:
 		return fmt.Errorf("violation_count=%d: answers contradict the source", report.ViolationCount)
 	case report.CheckedCount == 0:
-		return exitError{errors.New("no answer was checked: the tables are empty, or the report names the cause"), exitRefused}
+		cause := errors.New("no answer was checked: the report names the cause, unless no table has rows")
+		return exitError{cause, exitRefused}
 	case c.CanaryTable != "" && report.CanaryCount == 0:
 		return exitError{fmt.Errorf("no canary write was acknowledged: %s", report.LastSourceFailure), exitRefused}
 	}
@@ -98,8 +99,9 @@ func (c *verifyCommand) judgeReport(report *verify.Report) error {
 
 // printViolation uses standard error, which leaves standard output to the report.
 func printViolation(violation verify.Violation) {
-	text := fmt.Sprintf("%s violation kind=%s table=%s cache=%s key=%q as_of=%d: %s\n", violation.Time.Format(time.RFC3339),
-		violation.Kind, violation.Table, cmp.Or(violation.Cache, "none"), violation.Key, violation.AsOf, violation.Detail)
+	text := fmt.Sprintf("%s violation kind=%s table=%s cache=%s key=%q as_of=%d: %s\n",
+		violation.Time.Format(time.RFC3339), violation.Kind, violation.Table, cmp.Or(violation.Cache, "none"),
+		violation.Key, violation.AsOf, violation.Detail)
 	if len(violation.Route) > 0 {
 		text += "  route: " + strings.Join(violation.Route, ", ") + "\n"
 	}
@@ -112,7 +114,8 @@ func printViolation(violation verify.Violation) {
 func printVerifyReport(report *verify.Report) error {
 	const countColumns = "CHECKED\tVIOLATIONS\tUNDECIDED\tREFUSED\tFAILED"
 	formatCounts := func(c verify.Counts) string {
-		return fmt.Sprintf("%d\t%d\t%d\t%d\t%d", c.CheckedCount, c.ViolationCount, c.UndecidedCount, c.RefusedCount, c.FailedCount)
+		return fmt.Sprintf("%d\t%d\t%d\t%d\t%d",
+			c.CheckedCount, c.ViolationCount, c.UndecidedCount, c.RefusedCount, c.FailedCount)
 	}
 	convertMilliseconds := func(count int64) time.Duration { return time.Duration(count) * time.Millisecond }
 	output := newTextTable(os.Stdout)
@@ -126,8 +129,9 @@ func printVerifyReport(report *verify.Report) error {
 	for _, cache := range report.Caches {
 		output.printLine("%s\t%s\t%s", cache.Cache, formatCounts(cache.Counts), cache.LastFailure)
 	}
-	output.printLine("\nchecked_count=%d violation_count=%d canary_count=%d sql_row_count=%d duration=%v", report.CheckedCount,
-		report.ViolationCount, report.CanaryCount, report.SQLRowCount, convertMilliseconds(report.DurationMilliseconds))
+	output.printLine("\nchecked_count=%d violation_count=%d canary_count=%d sql_row_count=%d duration=%v",
+		report.CheckedCount, report.ViolationCount, report.CanaryCount, report.SQLRowCount,
+		convertMilliseconds(report.DurationMilliseconds))
 	if report.LastSourceFailure != "" {
 		output.printLine("Last failure of the source: %s", report.LastSourceFailure)
 	}

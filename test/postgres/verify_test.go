@@ -48,7 +48,8 @@ postgres:
     - {from: canary, key: "canary:id", value: sequence}`)
 	url := pgtest.FormatURL(server)
 	shape := localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1}
-	document, err := node.FetchSettings(t.Context(), startCluster(t, executable, shape, cfg, url).GetManifest().Nodes[0].HTTPAddress)
+	cluster := startCluster(t, executable, shape, cfg, url)
+	document, err := node.FetchSettings(t.Context(), cluster.GetManifest().Nodes[0].HTTPAddress)
 	require.NoError(t, err)
 
 	ctx, cancel := context.WithCancel(t.Context())
@@ -56,8 +57,8 @@ postgres:
 	var lastViolation atomic.Pointer[verify.Violation]
 	go func() {
 		report, err := verify.Run(ctx, verify.Options{
-			Document: document, Rate: 5000, MaxMemory: 64 << 20, CanaryTable: "canary", PostgresURL: url, Metrics: registry,
-			OnViolation: func(violation verify.Violation) { lastViolation.Store(&violation) },
+			Document: document, Rate: 5000, MaxMemory: 64 << 20, CanaryTable: "canary", PostgresURL: url,
+			Metrics: registry, OnViolation: func(violation verify.Violation) { lastViolation.Store(&violation) },
 		})
 		if err != nil {
 			report.LastSourceFailure = err.Error()
@@ -84,7 +85,7 @@ postgres:
 	cancel()
 	report := <-reports
 	for _, violation := range report.Violations {
-		require.Equal(t, []any{verify.KindSQL, "price:{0}:sku3"}, []any{violation.Kind, violation.Key}, violation.Detail)
+		require.Equal(t, []any{verify.KindSQL, "price:{0}:sku3"}, []any{violation.Kind, violation.Key})
 	}
 	require.Positive(t, report.CanaryCount, report.LastSourceFailure)
 	require.Zero(t, pgtest.Query[int](server, "SELECT count(*) FROM canary"))

@@ -54,7 +54,8 @@ type fixture struct {
 func startFixture(t *testing.T, options localcluster.Options, extraConfig string) *fixture {
 	options.Directory, options.AllowsFaults = t.TempDir(), true
 	options.ConfigFile = testcluster.WriteFile(t, "config.yaml", configText+extraConfig)
-	f := &fixture{Cluster: testcluster.Start(t, options), t: t, executable: options.Executable, directory: options.Directory}
+	f := &fixture{t: t, executable: options.Executable, directory: options.Directory}
+	f.Cluster = testcluster.Start(t, options)
 	f.client = testcluster.DialClient(t, freshpath.Options{Addresses: f.GetManifest().ListRESPAddresses("")})
 	var writes []freshpath.Operation
 	for i := range storeCount * skuCount {

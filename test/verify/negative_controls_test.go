@@ -18,7 +18,7 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
-var negativeControlsFlag = flag.Bool("negative-controls", false, "run TestNegativeControls, which compiles a second binary")
+var negativeControlsFlag = flag.Bool("negative-controls", false, "run TestNegativeControls, which takes minutes")
 
 // maxAttemptCount bounds the runs of `verify` under one defect, some of which need a race.
 const maxAttemptCount = 6
@@ -32,7 +32,9 @@ type controlCase struct {
 }
 
 func delayStreams(f *fixture) {
-	f.injectFault(localcluster.Action{Kind: localcluster.ActionDelay, Nodes: "source,replica", To: "cache", Duration: 400 * time.Millisecond})
+	f.injectFault(localcluster.Action{
+Kind: localcluster.ActionDelay, Nodes: "source,replica", To: "cache", Duration: 400 * time.Millisecond,
+})
 }
 
 func advanceUpstreamClocks(f *fixture) {
@@ -100,7 +102,9 @@ func TestNegativeControls(t *testing.T) {
 		negativecontrol.MixedSnapshots: {
 			kinds: []verify.Kind{verify.KindSnapshot}, trigger: refillFromLaggingReplica, extraConfig: smallCache,
 		},
-		negativecontrol.TrustOldDisk: {kinds: []verify.Kind{verify.KindHistory}, trigger: restoreOldDisk, sourceCount: 3},
+		negativecontrol.TrustOldDisk: {
+kinds: []verify.Kind{verify.KindHistory}, trigger: restoreOldDisk, sourceCount: 3,
+},
 	} {
 		for _, selected := range []negativecontrol.Control{control, ""} {
 			t.Run(string(control)+"/enabled="+strconv.FormatBool(selected != ""), func(t *testing.T) {
@@ -113,7 +117,9 @@ func TestNegativeControls(t *testing.T) {
 
 func (c controlCase) run(t *testing.T, executable string, control negativecontrol.Control) {
 	f := startFixture(t, localcluster.Options{
-		Shape:      localcluster.Shape{Sources: max(1, c.sourceCount), Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 2},
+		Shape:      localcluster.Shape{
+Sources: max(1, c.sourceCount), Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 2,
+},
 		Executable: executable, NodeEnvironment: []string{"FRESHPATH_NEGATIVE_CONTROL=" + string(control)},
 	}, c.extraConfig)
 	f.startWrites()
@@ -128,9 +134,10 @@ func (c controlCase) run(t *testing.T, executable string, control negativecontro
 			require.Zero(t, exitCode)
 			return
 		}
-		if i := slices.IndexFunc(report.Violations, func(v verify.Violation) bool { return slices.Contains(c.kinds, v.Kind) }); i >= 0 {
-			t.Logf("attempt=%d violation_count=%d checked_count=%d: %+v", attempt, report.ViolationCount, report.CheckedCount,
-				report.Violations[i])
+		isExpected := func(violation verify.Violation) bool { return slices.Contains(c.kinds, violation.Kind) }
+		if i := slices.IndexFunc(report.Violations, isExpected); i >= 0 {
+			t.Logf("attempt=%d violation_count=%d checked_count=%d: %+v",
+				attempt, report.ViolationCount, report.CheckedCount, report.Violations[i])
 			require.Equal(t, 1, exitCode)
 			return
 		}

@@ -74,7 +74,8 @@ func TestVerifyAcceptsAHealthyClusterAndWritesNothing(t *testing.T) {
 	f := startFixture(t, localcluster.Options{Shape: shape, Executable: testcluster.BuildExecutable(t)}, "")
 	var patterns []string
 	for _, cache := range f.GetManifest().SelectNodes("cache", "") {
-		patterns = append(patterns, formatCheckedPattern(cache.Name, "prices", `\d{4}`), formatCheckedPattern(cache.Name, "lists", `\d{4}`))
+		patterns = append(patterns,
+formatCheckedPattern(cache.Name, "prices", `\d{4}`), formatCheckedPattern(cache.Name, "lists", `\d{4}`))
 	}
 	rows := f.exportRows()
 	report := f.verifyUntil(patterns, nil, "--rate", "20000")
@@ -101,8 +102,9 @@ func TestVerifyAcceptsAHealthyClusterAndWritesNothing(t *testing.T) {
 	t.Run("a small memory limit samples fewer slots, across a changed view", func(t *testing.T) {
 		f.startWrites()
 		f.verifyUntil([]string{`sampled_slots\{table="price"\} (2048|256|512|1024|4096)\n`}, func(address string) {
-			changed := strings.NewReplacer("sum(row.cents)", "max(row.cents)", "lists: ", "renamed: ").Replace(configText)
-			output, exitCode := f.runCommand("config", "apply", testcluster.WriteFile(t, "changed.yaml", changed), "--force")
+			changed := strings.NewReplacer("sum(", "max(", "lists: ", "renamed: ").Replace(configText)
+			fileName := testcluster.WriteFile(t, "changed.yaml", changed)
+			output, exitCode := f.runCommand("config", "apply", fileName, "--force")
 			require.Zero(t, exitCode, output)
 			waitForMetric(t, address, formatCheckedPattern(`[^"]+`, "renamed", `\d{3}`))
 		}, "--max-memory", "1MiB", "--rate", "20000")

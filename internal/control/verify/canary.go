@@ -124,8 +124,10 @@ func (a *audit) auditCanary(ctx context.Context, table *config.Table, cache *cac
 		minAge, laterSequence := a.canary.acknowledgements.computeMinAge(sequence, checked.measuredAfter)
 		a.recordAge(table, &checked.label, minAge)
 		result = outcomeChecked
-		if found := checkLabel(&checked.label, table.Path, minAge, fmt.Sprint("canary write ", laterSequence)); found != nil {
-			if found.Key, found.AsOf = a.canary.key, checked.AsOf; !a.confirmViolations(ctx, table, cache, []*Violation{found}) {
+		evidence := fmt.Sprint("canary write ", laterSequence)
+		if found := checkLabel(&checked.label, table.Path, minAge, evidence); found != nil {
+			found.Key, found.AsOf = a.canary.key, checked.AsOf
+			if !a.confirmViolations(ctx, table, cache, []*Violation{found}) {
 				result = outcomeUndecided
 			}
 		}

@@ -17,7 +17,8 @@ func checkLabel(l *label, path *config.Path, minAge time.Duration, evidence stri
 		limit = path.Limits.MaxStale
 	}
 	claim := fmt.Sprintf("a %s answer has age=%v", l.Status, age)
-	proof := fmt.Sprintf("it lacks %s, which was committed at least %v earlier", evidence, minAge.Round(time.Millisecond))
+	proof := fmt.Sprintf("it lacks %s, which was committed at least %v earlier",
+		evidence, minAge.Round(time.Millisecond))
 	switch {
 	case minAge > limit:
 		return &Violation{Kind: KindBudget, Detail: fmt.Sprintf("%s and limit=%v, but %s", claim, limit, proof)}
@@ -69,7 +70,8 @@ func (s *sample) checkPageKeys(p *page, prefix string, isReverse bool) *Violatio
 	for _, key := range s.listRangeKeys(prefix) {
 		isAfterPage := p.NextCursor != "" && (len(p.Rows) == 0 || isBefore(p.Rows[len(p.Rows)-1].Key, key))
 		if !isInPage[key] && !isAfterPage && s.findVersion(key, p.AsOf).isFound {
-			return &Violation{Kind: KindPage, Key: key, Detail: fmt.Sprintf("a page of prefix=%q omits the row", prefix)}
+			return &Violation{Kind: KindPage, Key: key,
+				Detail: fmt.Sprintf("a page of prefix=%q omits the row", prefix)}
 		}
 	}
 	return nil

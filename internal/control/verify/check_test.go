@@ -20,7 +20,8 @@ func convertSeconds(seconds float64) clock.Time { return clock.Time(seconds * fl
 
 // loadSample returns a sample of a default table whose snapshot is at index 10.
 func loadSample(t *testing.T, table string, rows change.Batch) *sample {
-	a := &audit{verifier: &verifier{Options: Options{MaxMemory: 1 << 20}, clock: clock.NewSystem()}, config: config.Default()}
+	v := &verifier{Options: Options{MaxMemory: 1 << 20}, clock: clock.NewSystem()}
+	a := &audit{verifier: v, config: config.Default()}
 	s := a.newSample(a.config.FindTable([]byte(table)), keyspace.AllSlots)
 	restore, err := s.BeginReset(10)
 	require.NoError(t, err)
@@ -57,7 +58,8 @@ func TestAgeMustCoverTheFirstLaterCommit(t *testing.T) {
 		{label{"degraded", 9, 99_000, convertSeconds(100)}, KindBudget},
 	} {
 		minAge, _ := commits.computeMinAge(uint64(tested.label.AsOf), tested.label.measuredAfter)
-		require.Equal(t, tested.expected, getKind(checkLabel(&tested.label, path, minAge, "a write")), "%+v", tested.label)
+		actual := checkLabel(&tested.label, path, minAge, "a write")
+		require.Equal(t, tested.expected, getKind(actual), "%+v", tested.label)
 	}
 }
 
@@ -80,9 +82,11 @@ func TestRowMustBeThatOfItsAsOf(t *testing.T) {
 	s := loadSample(t, "price", change.Batch{}.AppendSet(5, []byte("price:a"), []byte("1")))
 	changes := change.Batch{}.AppendSet(12, []byte("price:a"), []byte("2")).AppendDelete(14, []byte("price:a"))
 	require.NoError(t, s.ApplySegment(change.Segment{From: 10, Through: 20, Changes: changes}))
-	first, second := answeredRow{Key: "price:a", Value: "1", Found: true, Version: 5}, answeredRow{Key: "price:a", Value: "2", Found: true, Version: 12}
+	first := answeredRow{Key: "price:a", Value: "1", Found: true, Version: 5}
+	second := answeredRow{Key: "price:a", Value: "2", Found: true, Version: 12}
 	absent, misdated := answeredRow{Key: "price:a"}, answeredRow{Key: "price:a", Value: "2", Found: true, Version: 11}
-	for asOf, expected := range map[freshness.CommitIndex]*answeredRow{11: &first, 12: &second, 13: &second, 14: &absent} {
+	expectedRows := map[freshness.CommitIndex]*answeredRow{11: &first, 12: &second, 13: &second, 14: &absent}
+	for asOf, expected := range expectedRows {
 		for _, actual := range []*answeredRow{&first, &second, &absent, &misdated} {
 			require.Equal(t, actual == expected, s.checkRow(actual, asOf) == nil, "as_of=%d row=%+v", asOf, actual)
 		}
@@ -117,7 +121,8 @@ func TestPageMustHaveEveryRowUpToItsLast(t *testing.T) {
 		for _, suffix := range tested.suffixes {
 			result.Rows = append(result.Rows, answeredRow{Key: "price:{s}:" + string(suffix)})
 		}
-		require.Equal(t, tested.expected, getKind(s.checkPageKeys(&result, "price:{s}", tested.isReverse)), "%+v", tested)
+		actual := s.checkPageKeys(&result, "price:{s}", tested.isReverse)
+		require.Equal(t, tested.expected, getKind(actual), "%+v", tested)
 	}
 }
 
@@ -143,7 +148,8 @@ func TestReferenceDecidesOnlyItsInterval(t *testing.T) {
 	restoring := loadSample(t, "price", change.Batch{}.AppendSet(5, statusKey, nil))
 	restoring.tracker.Advance(20, freshness.Watermark{})
 	require.False(t, restoring.waitUntilDecidable(t.Context(), 20))
-	require.ErrorIs(t, s.ApplySegment(change.Segment{Changes: change.Batch{}.AppendSet(21, statusKey, nil)}), errDiscontinuity)
+	statusChange := change.Batch{}.AppendSet(21, statusKey, nil)
+	require.ErrorIs(t, s.ApplySegment(change.Segment{Changes: statusChange}), errDiscontinuity)
 	_, err := s.BeginReset(30)
 	require.ErrorIs(t, err, errDiscontinuity)
 }

@@ -46,7 +46,9 @@ func (r *cacheReads) startRead(cacheIndex int, read func()) (isStarted bool) {
 }
 
 // callCache counts the failure of call, which reads rowCount rows of table, and reports whether it has succeeded.
-func (a *audit) callCache(ctx context.Context, table *config.Table, cache *cacheNode, rowCount int, call func() error) bool {
+func (a *audit) callCache(
+	ctx context.Context, table *config.Table, cache *cacheNode, rowCount int, call func() error,
+) bool {
 	var err error
 	if !cache.hasConfig.Load() {
 		err = a.checkConfig(ctx, cache)
@@ -85,7 +87,8 @@ func (a *audit) readSample(ctx context.Context, s *sample) {
 			continue
 		}
 		pageRow := rows[rand.IntN(len(rows))]
-		isPage := s.isOrdered || hasPages && rand.IntN(pageInterval) == 0 && s.table.CheckPrefix([]byte(pageRow.prefix)) == nil
+		isPage := s.isOrdered ||
+			hasPages && rand.IntN(pageInterval) == 0 && s.table.CheckPrefix([]byte(pageRow.prefix)) == nil
 		for i, cache := range a.caches {
 			keys := listHeldKeys(cache, rows)
 			read, rowCount := func() { a.auditKeys(ctx, s, cache, keys) }, len(keys)

@@ -61,9 +61,9 @@ func (a *audit) auditTable(ctx context.Context, table *config.Table) {
 
 func (a *audit) newSample(table *config.Table, slots keyspace.SlotRange) *sample {
 	return &sample{
-		reference: newReference(table.IsOrdered()), table: table, slots: slots, maxBytes: a.MaxMemory / len(a.config.Tables),
-		isPostgres: a.config.Postgres != nil, clock: a.clock, commits: &a.commits, tracker: freshness.NewTracker(0),
-		loaded: make(chan struct{}),
+		reference: newReference(table.IsOrdered()), table: table, slots: slots,
+		maxBytes: a.MaxMemory / len(a.config.Tables), isPostgres: a.config.Postgres != nil, clock: a.clock,
+		commits: &a.commits, tracker: freshness.NewTracker(0), loaded: make(chan struct{}),
 	}
 }
 
@@ -99,7 +99,8 @@ func (a *audit) runSample(ctx context.Context, s *sample) (loadDuration time.Dur
 
 func (a *audit) waitUntilLoaded(ctx context.Context, s *sample, follower *stream.Follower) bool {
 	for {
-		a.recordSample(s.table, 0, "waiting for a snapshot: "+cmp.Or(follower.DescribeFailure(), "it has not arrived yet"))
+		cause := cmp.Or(follower.DescribeFailure(), "it has not arrived yet")
+		a.recordSample(s.table, 0, "waiting for a snapshot: "+cause)
 		select {
 		case <-s.loaded:
 			return true
@@ -121,7 +122,8 @@ func (a *audit) waitUntilDue(ctx context.Context, s *sample, minDuration time.Du
 		if keyCount, _ := s.getSize(); keyCount == 0 && s.slots != keyspace.AllSlots {
 			duration = emptySampleDuration
 		}
-		if time.Since(startedAt) > max(duration, minDuration) && s.tracker.Load().ComputeAge(a.clock.Now()) < sourceBudget {
+		isSourceCurrent := s.tracker.Load().ComputeAge(a.clock.Now()) < sourceBudget
+		if isSourceCurrent && time.Since(startedAt) > max(duration, minDuration) {
 			return
 		}
 	}

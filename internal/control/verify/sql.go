@@ -74,7 +74,9 @@ func (a *audit) compareRowsWithSQL(ctx context.Context, s *sample, keys []string
 }
 
 // waitForLaterWatermark returns a position that includes every commit from before reading.
-func waitForLaterWatermark(ctx context.Context, tracker *freshness.Tracker, reading clock.Time) (freshness.CommitIndex, error) {
+func waitForLaterWatermark(
+	ctx context.Context, tracker *freshness.Tracker, reading clock.Time,
+) (freshness.CommitIndex, error) {
 	for {
 		progress, changed := tracker.Watch()
 		if progress.Newest.Moment.IsVerified() && progress.Newest.Moment.IsAfter(reading) {

@@ -179,7 +179,9 @@ func (a *audit) checkConfig(ctx context.Context, cache *cacheNode) error {
 }
 
 // confirmViolations reports violations if cache has had the configuration of a both before and after its answer.
-func (a *audit) confirmViolations(ctx context.Context, table *config.Table, cache *cacheNode, violations []*Violation) bool {
+func (a *audit) confirmViolations(
+	ctx context.Context, table *config.Table, cache *cacheNode, violations []*Violation,
+) bool {
 	if len(violations) > 0 && a.checkConfig(context.WithoutCancel(ctx), cache) != nil {
 		return false
 	}

@@ -47,7 +47,8 @@ func connectToOnlyPrimary(ctx context.Context, url string) (primary *pgx.Conn, _
 		case getSessionState(conn.PgConn()).serverStart == getSessionState(primary.PgConn()).serverStart:
 			_ = conn.Close(ctx) // It is another address of the same server.
 		default:
-			return nil, errors.Join(errors.New("two hosts of the URL are primaries"), conn.Close(ctx), primary.Close(ctx))
+			cause := errors.New("two hosts of the URL are primaries")
+			return nil, errors.Join(cause, conn.Close(ctx), primary.Close(ctx))
 		}
 	}
 	if primary == nil {
@@ -71,7 +72,9 @@ func inspectTable(ctx context.Context, conn *pgx.Conn, cfg *config.Config, table
 
 // ReadSample reads keys of a base table as a load would, and the rows of one random page, which a connector could lack.
 // A nil value is an absent key. It changes nothing.
-func ReadSample(ctx context.Context, url string, cfg *config.Config, table string, keys []string) (map[string][]byte, error) {
+func ReadSample(
+	ctx context.Context, url string, cfg *config.Config, table string, keys []string,
+) (map[string][]byte, error) {
 	conn, err := connectToOnlyPrimary(ctx, url)
 	if err != nil {
 		return nil, err
@@ -160,8 +163,9 @@ func (c *Canary) runStatement(ctx context.Context, format string, arguments ...a
 
 // WriteSequence never lowers the row's value, so an attempt that has timed out cannot undo a later one.
 func (c *Canary) WriteSequence(ctx context.Context, sequence uint64) error {
-	return c.runStatement(ctx, "INSERT INTO %[1]s AS canary (%[2]s, %[3]s) VALUES (%[4]s, $1::bigint) ON CONFLICT (%[2]s) "+
-		"DO UPDATE SET %[3]s = excluded.%[3]s WHERE canary.%[3]s::bigint < $1::bigint", strconv.FormatUint(sequence, 10))
+	return c.runStatement(ctx, "INSERT INTO %[1]s AS canary (%[2]s, %[3]s) VALUES (%[4]s, $1::bigint) "+
+		"ON CONFLICT (%[2]s) DO UPDATE SET %[3]s = excluded.%[3]s WHERE canary.%[3]s::bigint < $1::bigint",
+		strconv.FormatUint(sequence, 10))
 }
 
 // RemoveRow also closes the connection.
