@@ -33,8 +33,8 @@ type controlCase struct {
 
 func delayStreams(f *fixture) {
 	f.injectFault(localcluster.Action{
-Kind: localcluster.ActionDelay, Nodes: "source,replica", To: "cache", Duration: 400 * time.Millisecond,
-})
+		Kind: localcluster.ActionDelay, Nodes: "source,replica", To: "cache", Duration: 400 * time.Millisecond,
+	})
 }
 
 func advanceUpstreamClocks(f *fixture) {
@@ -103,8 +103,8 @@ func TestNegativeControls(t *testing.T) {
 			kinds: []verify.Kind{verify.KindSnapshot}, trigger: refillFromLaggingReplica, extraConfig: smallCache,
 		},
 		negativecontrol.TrustOldDisk: {
-kinds: []verify.Kind{verify.KindHistory}, trigger: restoreOldDisk, sourceCount: 3,
-},
+			kinds: []verify.Kind{verify.KindHistory}, trigger: restoreOldDisk, sourceCount: 3,
+		},
 	} {
 		for _, selected := range []negativecontrol.Control{control, ""} {
 			t.Run(string(control)+"/enabled="+strconv.FormatBool(selected != ""), func(t *testing.T) {
@@ -117,9 +117,9 @@ kinds: []verify.Kind{verify.KindHistory}, trigger: restoreOldDisk, sourceCount: 
 
 func (c controlCase) run(t *testing.T, executable string, control negativecontrol.Control) {
 	f := startFixture(t, localcluster.Options{
-		Shape:      localcluster.Shape{
-Sources: max(1, c.sourceCount), Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 2,
-},
+		Shape: localcluster.Shape{
+			Sources: max(1, c.sourceCount), Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 2,
+		},
 		Executable: executable, NodeEnvironment: []string{"FRESHPATH_NEGATIVE_CONTROL=" + string(control)},
 	}, c.extraConfig)
 	f.startWrites()

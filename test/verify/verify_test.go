@@ -75,7 +75,7 @@ func TestVerifyAcceptsAHealthyClusterAndWritesNothing(t *testing.T) {
 	var patterns []string
 	for _, cache := range f.GetManifest().SelectNodes("cache", "") {
 		patterns = append(patterns,
-formatCheckedPattern(cache.Name, "prices", `\d{4}`), formatCheckedPattern(cache.Name, "lists", `\d{4}`))
+			formatCheckedPattern(cache.Name, "prices", `\d{4}`), formatCheckedPattern(cache.Name, "lists", `\d{4}`))
 	}
 	rows := f.exportRows()
 	report := f.verifyUntil(patterns, nil, "--rate", "20000")
