@@ -46,7 +46,15 @@ Each negative control ran on real processes for 12 s, with 1,000 keys and up to 
 
 `no-escalation-cap` changes no answer, and is not checked. A row that `pg_surgery` removes without a logical change is found as `sql`.
 
-SOAK
+No false alarm arose in these runs, which shared four busy cores:
+
+| source | faults | duration | checked rows | undecided |
+| --- | --- | --- | --- | --- |
+| Embedded, 24 nodes, with the canary | `scenario random` at 300 reads and 300 writes a second, about 170 episodes | 30 min 37 s | 1,598,553 | 0.3% |
+| The same, with `--max-memory 4MiB`, so that samples end often | The same | 30 min 37 s | 782,877 | not recorded |
+| PostgreSQL, 7 nodes, with the canary | 186 node faults, database crashes, migrations and staged transactions, from an ad hoc script | 22 min | 1,208,646, and 51,792 with SQL | 0.5% |
+
+No run had a standby's promotion or a declared loss. The highest age that a commit proved on the paths of 2 s and 5 s was 1.66 s and 4.47 s.
 
 ## Cost
 
