@@ -65,6 +65,7 @@ func checkRedisAccess(t *testing.T, c *securedCluster, shopToken string) {
 		for _, command := range []string{
 			"GET stock:a", "MGET price:a stock:a", "EXISTS stock:a", "TTL stock:a", "FGET card:a", "FMGET 2 price:a rec:a",
 			"FRANGE stock:{a}", "SET price:a 1", "DEL price:a", "MSET order:2 x price:a 1", "FCOMMIT IFVERSION stock:a 1 SET order:2 x",
+			"SLOWLOG GET", "SLOWLOG RESET", "CONFIG SET slowlog-log-slower-than 0",
 		} {
 			var arguments []any
 			for word := range strings.FieldsSeq(command) {
@@ -172,6 +173,8 @@ func checkHTTPAccess(t *testing.T, c *securedCluster, shopToken, monitorToken st
 		{shopToken, source.HTTPAddress, "PUT /v1/source/lost-members/x", "", 403},
 		{shopToken, source.HTTPAddress, "GET /debug/pprof/heap", "", 403},
 		{c.adminToken, source.HTTPAddress, "GET /debug/pprof/heap", "", 200},
+		{shopToken, c.cache.HTTPAddress, "GET /v1/slowlog", "", 403},
+		{c.adminToken, c.cache.HTTPAddress, "GET /v1/slowlog", "", 200},
 	} {
 		reply := sendRequest(t, c.loadAccess(t, expected.token), expected.address, expected.line, expected.body)
 		require.Equal(t, expected.statusCode, reply.statusCode, "%s: %.200s", expected.line, reply.body)

@@ -5,9 +5,11 @@ package clientapi
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/frontend/service"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -45,6 +47,9 @@ func (h *handler) serveConnection(ctx context.Context, conn *wire.Conn) {
 	reads.BindItems = func(items []lookup.Item, writeFloors lookup.EncodedWriteFloors) {
 		h.service.BindItems(principal, items, writeFloors)
 	}
+	reads.RecordReplies = func(replies []readserver.Reply, header *lookup.RequestHeader, now clock.Time) {
+		h.recordReplies(conn, principal, replies, header, now)
+	}
 	watches := &watchTable{service: h.service, principal: principal, ctx: ctx}
 	reads.ServeReads(ctx, conn, h.service.Reader, func(call wire.Call) {
 		switch call.Method {
@@ -59,6 +64,33 @@ func (h *handler) serveConnection(ctx context.Context, conn *wire.Conn) {
 			call.FailUnknownMethod()
 		}
 	})
+}
+
+// recordReplies adds replies to the histograms and the slow log. The client labels them itself, without a reserve.
+func (h *handler) recordReplies(
+	conn *wire.Conn, principal *security.Principal, replies []readserver.Reply, header *lookup.RequestHeader,
+	now clock.Time,
+) {
+	conditions := service.ReplyConditions{Catalog: h.service.LoadCatalog(), Now: now}
+	recorder, maxLatency := h.service.BeginRecording(conditions), time.Duration(0)
+	for _, reply := range replies {
+		recorder.AddRequest(reply.Items, reply.Latency)
+		maxLatency = max(maxLatency, reply.Latency)
+	}
+	h.service.EndRecording(recorder)
+	if !h.service.SlowLog.AcceptsRead(maxLatency, now) {
+		return
+	}
+	caller := service.Caller{Command: "READ", ClientAddress: conn.GetRemoteAddress(), ClientName: principal.GetName()}
+	if header.Range.IsSet() {
+		caller.Command = "RANGE"
+	}
+	for _, reply := range replies {
+		// A read without keys is a probe of the node's state.
+		if len(reply.Items) > 0 && h.service.SlowLog.AcceptsRead(reply.Latency, now) {
+			h.service.SlowLog.AddRead(conditions, caller, reply.Items, reply.Latency)
+		}
+	}
 }
 
 // commitState is what the commits of one connection share.

@@ -132,13 +132,16 @@ func convertBudget(milliseconds uint64) (time.Duration, error) {
 }
 
 // answerKeys returns the clock reading for the labels of read.
-func (a *api) answerKeys(c *connection, read *service.Read) clock.Time {
+func (a *api) answerKeys(c *connection, read *service.Read) (now clock.Time) {
 	if a.service.ReadResident(read) || a.service.ShedMisses(&c.turn, read) {
-		return read.StartedAt
+		now = read.StartedAt
+	} else {
+		c.flushOutput()
+		read.Batch.BlocksReplies = c.reader.Buffered() > 0
+		now = a.service.CompleteRead(c.ctx, read)
 	}
-	c.flushOutput()
-	read.Batch.BlocksReplies = c.reader.Buffered() > 0
-	return a.service.CompleteRead(c.ctx, read)
+	a.recordRead(c, read, now)
+	return now
 }
 
 // shedRead reports whether it has refused a read of keys for an overload.

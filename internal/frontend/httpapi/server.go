@@ -53,8 +53,8 @@ type Server struct {
 // unless it is for a key route. Their bodies and replies are buffered.
 func NewServer(env *environment.Environment, otherRoutes http.Handler) *Server {
 	factory := promauto.With(env.Metrics)
-	return &Server{
-		env: env, otherRoutes: env.Guard.WrapHandler(otherRoutes), createdAt: env.Clock.Now(), maxConnections: descriptors.ReadBudget(true).HTTPConnections,
+	s := &Server{
+		env: env, createdAt: env.Clock.Now(), maxConnections: descriptors.ReadBudget(true).HTTPConnections,
 		keyRoutes: watch.NewValue[*api](nil), clockID: rand.Text(),
 		shedRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "freshpath_http_shed_requests_total", Help: "Pipelined HTTP reads refused without a lookup, because the node was overloaded.",
@@ -63,6 +63,8 @@ func NewServer(env *environment.Environment, otherRoutes http.Handler) *Server {
 			Name: "freshpath_http_expired_replies_total", Help: "HTTP connections that were reset because a reply was not delivered in time.",
 		}),
 	}
+	s.otherRoutes = env.Guard.WrapHandler(s.withSlowLog(otherRoutes))
+	return s
 }
 
 // EnableKeyRoutes starts to serve the key, batch read and commit routes.

@@ -72,6 +72,7 @@ func init() {
 		{name: "info", arity: -1, execute: executeInfo},
 		{name: "fdescribe", arity: 1, execute: executeFDescribe},
 		{name: "config", arity: -2, execute: executeConfig},
+		{name: "slowlog", arity: -2, execute: executeSlowLog},
 		{name: "cluster", arity: -2, execute: executeCluster},
 		{name: "readonly", arity: 1, execute: executeNoOperation},
 		{name: "readwrite", arity: 1, execute: executeNoOperation},

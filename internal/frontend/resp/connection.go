@@ -299,7 +299,10 @@ func (c *connection) dispatchJob() {
 	c.nextSequence += uint64(len(j.commands))
 	j.acquireStorage()
 	isFirst := !c.queue.isDraining.Load()
-	j.Batch.ArrivedAt = c.socket.GetInputTimestamp()
+	j.Batch.ArrivedAt, j.arrivedAt = c.socket.GetInputTimestamp(), c.socket.GetLastSegmentTime()
+	if j.clientName = c.clientName; j.clientName == "" {
+		j.clientName = c.principal.GetName()
+	}
 	j.Batch.Arena.MayDeferValues = len(j.commands) > 1 && !j.isTransaction
 	j.Batch.Arena.MayBorrowValues = isFirst && c.socket.CanWriteParts()
 	isComplete := c.server.service.ReadResident(&j.Read) || c.server.service.ShedMisses(&c.turn, &j.Read)

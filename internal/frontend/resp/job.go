@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/frontend/service"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
@@ -76,6 +77,9 @@ type job struct {
 	isTransaction bool
 	// shedKeyCount is the number of keys that literals refuse for overload.
 	shedKeyCount int
+	// arrivedAt and clientName are those of the connection when the job was dispatched.
+	arrivedAt  clock.Time
+	clientName string
 	// sizeCheck caches isOversized for the current answers.
 	sizeCheck struct{ isValid, isOversized bool }
 

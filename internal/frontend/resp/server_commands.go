@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/betterfield/freshpath/internal/frontend/service"
 )
 
 func executeInfo(c *connection, arguments [][]byte) error {
@@ -47,6 +49,9 @@ func (c *connection) addText(text string) {
 }
 
 func executeConfig(c *connection, arguments [][]byte) error {
+	if len(arguments) == 4 && isKeyword(arguments[1], "SET") && isKeyword(arguments[2], slowThresholdParameter) {
+		return c.setSlowThreshold(arguments[3])
+	}
 	if !isKeyword(arguments[1], "GET") || len(arguments) < 3 {
 		return newSubcommandError(arguments)
 	}
@@ -54,6 +59,8 @@ func executeConfig(c *connection, arguments [][]byte) error {
 		{"save", ""}, {"appendonly", "no"}, {"databases", "1"}, {"cluster-enabled", "yes"}, {"cluster-require-full-coverage", "no"},
 		{"maxclients", strconv.Itoa(c.server.connections.GetMaxCount())},
 		{"maxmemory", strconv.FormatInt(c.server.env.Config.Load().Cache.MaxMemory, 10)},
+		{slowThresholdParameter, strconv.FormatInt(c.server.service.SlowLog.GetThreshold().Microseconds(), 10)},
+		{"slowlog-max-len", strconv.Itoa(service.MaxSlowReads)},
 	}
 	var reply keyValues
 	for _, parameter := range parameters {

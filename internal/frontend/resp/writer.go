@@ -150,6 +150,7 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 	for i := range output.paths[:pathCount] {
 		output.paths[i].Invalidate()
 	}
+	firstCommand := j.encodedCount
 	for state == stateEncoded && j.encodedCount < len(j.commands) {
 		switch c := &j.commands[j.encodedCount]; {
 		case len(output.data)+output.referencedBytes >= flushBytes:
@@ -178,6 +179,7 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 		}
 	}
 	w.publishKeyCounts(j.Catalog)
+	w.recordReads(j, firstCommand, now)
 	output.memory.Resize(len(output.data))
 	if len(output.data) == 0 {
 		w.releaseOutput()

@@ -108,3 +108,14 @@ func (c *Catalog) findTable(key []byte) (*tableEntry, error) {
 	}
 	return &c.tables[table.Index], nil
 }
+
+// findPathTable returns a table of item's path, or nil for an invalid key. Comparing IDs is faster than findTable.
+func (c *Catalog) findPathTable(item *lookup.Item) *tableEntry {
+	for i := range c.tables {
+		if c.tables[i].definitionID == item.DefinitionID {
+			return &c.tables[i]
+		}
+	}
+	table, _ := c.findTable(item.Key)
+	return table
+}

@@ -27,14 +27,19 @@ const RequestTimeout = 2800 * time.Millisecond
 type Service struct {
 	Env *environment.Environment
 	// Reader takes the keys from Read.AddKeys or BindItems, and Committer the requests from AuthorizeCommit.
-	Reader    lookup.Reader
-	Committer commit.Committer
-	catalog   atomic.Pointer[Catalog]
+	Reader     lookup.Reader
+	Committer  commit.Committer
+	SlowLog    SlowLog
+	catalog    atomic.Pointer[Catalog]
+	histograms *histogramCollector
 }
 
 // New returns the Service of the cache with env.
 func New(env *environment.Environment, reader lookup.Reader, committer commit.Committer) *Service {
 	s := &Service{Env: env, Reader: reader, Committer: committer}
 	s.catalog.Store(&Catalog{})
+	s.SlowLog.SetThreshold(defaultSlowThreshold)
+	s.histograms = newHistogramCollector(s)
+	env.Metrics.MustRegister(s.histograms)
 	return s
 }

@@ -32,3 +32,29 @@ func RequireMetric(t testing.TB, env *environment.Environment, name string) floa
 	require.True(t, isFound, "node=%s has no metric=%s", env.Self.Name, name)
 	return sum
 }
+
+// CountSamples returns the number of samples up to bound, in seconds, of the histogram called name, by the value of its
+// only label. It omits the series without any. bound must be that of a bucket, or infinite.
+func CountSamples(t testing.TB, env *environment.Environment, name string, bound float64) map[string]int {
+	t.Helper()
+	families, err := env.Metrics.(prometheus.Gatherer).Gather()
+	require.NoError(t, err)
+	counts := map[string]int{}
+	for _, family := range families {
+		if family.GetName() != name {
+			continue
+		}
+		for _, series := range family.GetMetric() {
+			count := series.GetHistogram().GetSampleCount()
+			for _, bucket := range series.GetHistogram().GetBucket() {
+				if bucket.GetUpperBound() == bound {
+					count = bucket.GetCumulativeCount()
+				}
+			}
+			if count > 0 {
+				counts[series.GetLabel()[0].GetValue()] = int(count)
+			}
+		}
+	}
+	return counts
+}

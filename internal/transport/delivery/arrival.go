@@ -207,6 +207,9 @@ func (r *requestArrival) GetArrivalTime() clock.Time {
 	return r.readAt.Add(-max(r.longestWait, r.lastWait))
 }
 
+// GetLastSegmentTime returns when the end of the input so far reached the host. Unlike GetArrivalTime, it is no bound.
+func (r *requestArrival) GetLastSegmentTime() clock.Time { return r.lastSegmentAt }
+
 // EndRequest follows each request. hasMoreInput says that the last read also holds a part of the next.
 func (r *requestArrival) EndRequest(hasMoreInput bool) {
 	r.longestWait, r.followsSilence = 0, r.followsSilence && hasMoreInput

@@ -3,6 +3,7 @@ package readserver
 import (
 	"context"
 	"slices"
+	"time"
 	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -26,6 +27,8 @@ type pendingCall struct {
 	batch       lookup.Batch
 	receivedAt  clock.Time
 	inputMemory memory.InputReservation
+	// replies is the argument of RecordReplies, which would escape from the stack.
+	replies [1]Reply
 	// onDone is sendReply, bound once.
 	onDone func()
 }
@@ -88,6 +91,11 @@ func (p *pendingCall) sendReply() {
 			Held: now.Sub(p.receivedAt), HasWaitedForFloor: p.batch.HasWaitedForFloor, NodeState: p.responder.Admission.GetState(),
 		})
 	})
+	if record := p.responder.RecordReplies; record != nil {
+		p.replies[0] = Reply{p.batch.Items, max(0, time.Since(p.ArrivedAt))}
+		record(p.replies[:], &p.batch.RequestHeader, now)
+		p.replies[0] = Reply{}
+	}
 	p.responder.pendingCount.Add(-1)
 	p.inputMemory.Resize(0)
 	// Reset can write to the items, which are the group's.

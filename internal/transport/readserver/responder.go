@@ -38,6 +38,15 @@ type Server struct {
 	FindShedRank func(tableName []byte) lookup.ShedRank
 	// BindItems, unless it is nil, gets each request before the Reader does. Only then may one carry write floors.
 	BindItems func([]lookup.Item, lookup.EncodedWriteFloors)
+	// RecordReplies, unless it is nil, gets the replies whose ages are those at now. It must not block or retain them.
+	RecordReplies func(replies []Reply, header *lookup.RequestHeader, now clock.Time)
+}
+
+// Reply describes a call that was looked up and answered.
+type Reply struct {
+	Items []lookup.Item
+	// Latency counts from wire.Call.ArrivedAt.
+	Latency time.Duration
 }
 
 // ServeReads serves the calls of conn until it closes: wire.MethodRead from reader, unless that is nil,
@@ -46,7 +55,7 @@ type Server struct {
 func (s Server) ServeReads(ctx context.Context, conn *wire.Conn, reader lookup.Reader, handleOther func(wire.Call)) {
 	r := &responder{groupKeyLimit: minGroupKeys, connection: &connection{Server: s, conn: conn, reader: reader, replyMemory: conn.GetReplyMemory(), pendingCalls: make(chan *pendingCall)}}
 	r.asyncReader, _ = reader.(lookup.AsyncReader)
-	conn.AddWorkingSet(r, r.connection, s.BindItems)
+	conn.AddWorkingSet(r, r.connection, s.BindItems, s.RecordReplies)
 	defer r.workers.Wait()
 	var cancel context.CancelFunc
 	r.ctx, cancel = context.WithCancel(ctx)
@@ -108,6 +117,8 @@ type responder struct {
 type callGroup struct {
 	batch lookup.Batch
 	calls []groupedCall
+	// replies is the scratch memory of answerGroup.
+	replies []Reply
 	// userCount counts the pending calls, which keep their items and values in batch, and the responder.
 	userCount atomic.Int32
 }
@@ -231,6 +242,10 @@ func (r *responder) answerGroup() {
 	r.reader.ReadResident(&g.batch)
 	g.reopenOversizeItems()
 	now, header := r.Clock.Now(), lookup.ResponseHeader{NodeState: r.Admission.GetState()}
+	var groupLatency time.Duration
+	if r.RecordReplies != nil {
+		groupLatency = time.Since(r.groupStartedAt)
+	}
 	for _, call := range g.calls {
 		items := g.batch.Items[call.start:call.end]
 		if call.shedsMiss && lookup.HasPendingItem(items) {
@@ -240,8 +255,14 @@ func (r *responder) answerGroup() {
 			call.ReplyInline(func(buffer []byte) []byte {
 				return lookup.AppendAnswers(g.batch.Arena.FitValues(buffer, items), items, now, header)
 			})
+			g.replies = append(g.replies, Reply{items, max(0, r.groupStartedAt.Sub(call.ArrivedAt)+groupLatency)})
 		}
 	}
+	if r.RecordReplies != nil && len(g.replies) > 0 {
+		r.RecordReplies(g.replies, &g.batch.RequestHeader, now)
+	}
+	clear(g.replies)
+	g.replies = g.replies[:0]
 	g.release()
 }
 

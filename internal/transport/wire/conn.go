@@ -296,6 +296,9 @@ func (c *Conn) CloseWithCause(cause error) {
 // Closed returns a channel that is closed with the connection.
 func (c *Conn) Closed() <-chan struct{} { return c.closed }
 
+// GetRemoteAddress returns the peer's host and port.
+func (c *Conn) GetRemoteAddress() string { return c.transport.RemoteAddr().String() }
+
 // GetCloseCause returns why the connection closed, or nil while it is open.
 func (c *Conn) GetCloseCause() error {
 	c.mutex.Lock()
