@@ -50,6 +50,10 @@ type Options struct {
 	Token string
 	// DialContext opens connections. The default is TCP.
 	DialContext func(ctx context.Context, address string) (net.Conn, error)
+	// OnRead is called at the end of each Get, GetMany, GetManyInto and GetRange, on its goroutine and with its context.
+	// If an answer expires before it returns, the read is repeated without another call. The module otelfreshpath
+	// has one for OpenTelemetry.
+	OnRead func(context.Context, ReadTrace)
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use, and a process needs only one.
@@ -58,6 +62,8 @@ type Client struct {
 	clock     clock.Clock
 	router    *client.Router
 	committer *client.Committer
+	// onRead is Options.OnRead, beside the other fields that each read loads.
+	onRead func(context.Context, ReadTrace)
 	// localCache is nil without Options.LocalCacheBytes.
 	localCache *client.LocalCache
 	openReads  client.OpenReads
@@ -95,7 +101,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		options: options, clock: clock.FromContext(ctx),
+		options: options, clock: clock.FromContext(ctx), onRead: options.OnRead,
 		router: router, committer: client.NewCommitter(router, options.CommitTimeout),
 	}
 	c.replicas.Initialize(router, cmp.Or(options.ReplicaBytes, defaultReplicaBytes))

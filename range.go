@@ -81,6 +81,19 @@ func WithReverse() RangeOption {
 // tag. For a view with order_by it is the key of a group, whose rows come in that order.
 // A refusal is an error that matches ErrStale, and an invalid prefix, limit or cursor one that matches ErrInvalid.
 func (s *Session) GetRange(ctx context.Context, prefix string, options ...RangeOption) (Page, error) {
+	if s.client.onRead != nil {
+		startedAt := time.Now()
+		page, err := s.answerRange(ctx, prefix, options)
+		label := Result{Age: page.Age, TTL: page.TTL, MeasuredAt: page.MeasuredAt, Degraded: page.Degraded}
+		trace := ReadTrace{Operation: "range", StartedAt: startedAt, Err: err}
+		if !s.client.reportRead(ctx, trace, []string{prefix}, []Result{label}) {
+			return page, err
+		}
+	}
+	return s.answerRange(ctx, prefix, options)
+}
+
+func (s *Session) answerRange(ctx context.Context, prefix string, options []RangeOption) (Page, error) {
 	merged := rangeOptions{Query: paging.Query{Prefix: client.ViewBytes(prefix), Limit: lookup.DefaultPageRows}}
 	for _, option := range options {
 		merged = option.applyToRange(merged)

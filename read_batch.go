@@ -43,6 +43,19 @@ func (state *readState) reset(option ReadOption, startedAt clock.Time) {
 
 // readKeys gives the values memory of their own if buffer is nil.
 func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, results []Result, options []ReadOption) error {
+	if s.client.onRead != nil {
+		trace := ReadTrace{Operation: "read", StartedAt: time.Now()}
+		trace.Err = s.answerKeys(ctx, buffer, keys, results, options)
+		if !s.client.reportRead(ctx, trace, keys, results) {
+			return trace.Err
+		}
+	}
+	return s.answerKeys(ctx, buffer, keys, results, options)
+}
+
+func (s *Session) answerKeys(
+	ctx context.Context, buffer *Buffer, keys []string, results []Result, options []ReadOption,
+) error {
 	if len(keys) > keyspace.MaxBatchKeys {
 		return fmt.Errorf("%w: key count=%d exceeds the limit of %d", ErrInvalid, len(keys), keyspace.MaxBatchKeys)
 	}

@@ -68,7 +68,8 @@ func runPackageTests(t *testing.T, c *cluster, options freshpath.Options, variab
 		require.Regexp(t, expectedSummary, string(output))
 	}
 	t.Run("python", func(t *testing.T) {
-		requireInstalled(t, "redis-py 7", "python3", "-c", "import redis; assert redis.VERSION >= (7, 4)")
+		requireInstalled(t, "redis-py 7 and opentelemetry-sdk", "python3", "-c",
+			"import opentelemetry.sdk, redis; assert redis.VERSION >= (7, 4)")
 		runSuite(t, "python", `Ran [1-9]\d* tests`, "python3", "-m", "unittest", "discover", "tests")
 	})
 	t.Run("typescript", func(t *testing.T) {

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 
 import redis
 import redis.asyncio
-from test_cluster import CA_FILE, OPTIONS
+from test_cluster import CA_FILE, OPTIONS, create_tracer
 
 import freshpath
 
@@ -88,6 +88,13 @@ class StandaloneTest(unittest.IsolatedAsyncioTestCase):
         browser = await self.client.resume_cookies({}, secrets=["a"])
         browser.raise_floor("prices", indexes[0])
         self.assertEqual(len(browser.list_cookie_headers()), 1)
+
+    async def test_reads_have_spans(self) -> None:
+        tracer, exporter = create_tracer()
+        session = await freshpath.AsyncClient(self.redis, tracer=tracer).create_session()
+        await retry_while_stale(lambda: session.get(self.prefix))
+        attributes = exporter.get_finished_spans()[-1].attributes
+        self.assertEqual((attributes["freshpath.paths"], attributes["freshpath.status"]), (("prices",), "fresh"))
 
     async def test_canceled_commit_ends_before_the_next(self) -> None:
         await self.session.commit(deletes=[self.prefix])

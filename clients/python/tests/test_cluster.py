@@ -14,6 +14,9 @@ from typing import Any, TypeVar
 from unittest import mock
 
 import redis
+from opentelemetry.sdk.trace import TracerProvider
+from opentelemetry.sdk.trace.export import SimpleSpanProcessor
+from opentelemetry.sdk.trace.export.in_memory_span_exporter import InMemorySpanExporter
 
 import freshpath
 from freshpath._token import decode_token, encode_token
@@ -34,6 +37,13 @@ def retry_while_stale(read: Callable[[], Value]) -> Value:
         except freshpath.StaleError:
             if time.monotonic() > deadline:
                 raise
+
+
+def create_tracer() -> tuple[Any, Any]:
+    """Return a tracer and the exporter that holds its spans."""
+    provider, exporter = TracerProvider(), InMemorySpanExporter()
+    provider.add_span_processor(SimpleSpanProcessor(exporter))
+    return provider.get_tracer("shop"), exporter
 
 
 def raise_refusals(results: list[freshpath.Result | freshpath.StaleError]) -> list[freshpath.Result]:
@@ -115,6 +125,31 @@ class StandaloneTest(unittest.TestCase):
         self.assertEqual(([row.value for row in last.rows], last.next_cursor), ([b"0"], None))
         with self.assertRaisesRegex(freshpath.InvalidError, "invalid cursor"):
             other.get_range(prefix, cursor=first.next_cursor)
+
+    def test_reads_have_spans(self) -> None:
+        tracer, exporter = create_tracer()
+        session, prefix = freshpath.Client(self.redis, tracer=tracer).create_session(), f"price:{{{self.id()}}}:"
+        with tracer.start_as_current_span("request") as parent:
+            retry_while_stale(lambda: raise_refusals(session.get_many([self.price, self.stock, self.price])))
+        fresh = exporter.get_finished_spans()[-2]
+        self.assertEqual((fresh.name, fresh.kind.name), ("freshpath read", "CLIENT"))
+        self.assertEqual(fresh.parent, parent.get_span_context())
+        self.assertEqual(fresh.attributes["freshpath.paths"], ("prices", "stock_levels"))
+        self.assertEqual(fresh.attributes["freshpath.key_count"], 3)
+        self.assertIn(fresh.attributes["freshpath.status"], ("fresh", "degraded"))
+        self.assertGreater(fresh.attributes["freshpath.age_ms"], 0)
+
+        with self.assertRaises(freshpath.StaleError) as caught:
+            session.get_range(prefix, budget_ms=1)
+        refused = exporter.get_finished_spans()[-1]
+        self.assertEqual((refused.name, refused.attributes["freshpath.status"]), ("freshpath range", "refused"))
+        self.assertEqual(refused.attributes["freshpath.refusal_code"], caught.exception.code)
+        self.assertFalse(refused.status.is_ok)
+
+        with mock.patch.object(exporter, "export", lambda _: time.sleep(0.2)):
+            self.assertGreaterEqual(retry_while_stale(lambda: session.get(self.price)).age_ms, 200)
+        with self.assertRaisesRegex(freshpath.InvalidError, "tracer has type=str"):
+            freshpath.Client(self.redis, tracer="shop")
 
     def test_overlapping_responses_keep_every_floor(self) -> None:
         jar: dict[str, str] = {"freshpath_session.0": "3.altered", "other": "kept"}

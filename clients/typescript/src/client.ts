@@ -5,15 +5,17 @@ import { CookieCodec, type CookieOptions } from "./cookies.js";
 import { checkHttpOptions, type HttpOptions } from "./event-stream.js";
 import { checkClusterId, CookieSession, Session } from "./session.js";
 import { decodeToken } from "./token.js";
+import { checkTracer, type Tracer } from "./tracing.js";
 
 /** A cluster, reached through an ioredis client, which the caller closes. A process needs only one. */
 export class Client {
   readonly #connection: Connection;
 
-  /** Only watches need http. */
-  constructor(redis: Redis | Cluster, { http }: { http?: HttpOptions } = {}) {
+  /** Only watches need http. With an OpenTelemetry tracer, each read has a span. */
+  constructor(redis: Redis | Cluster, { http, tracer }: { http?: HttpOptions; tracer?: Tracer } = {}) {
     if (http) checkHttpOptions(http);
-    this.#connection = new Connection(redis, http);
+    if (tracer) checkTracer(tracer);
+    this.#connection = new Connection(redis, http, tracer);
   }
 
   /** Returns a session that has seen nothing. */

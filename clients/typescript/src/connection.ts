@@ -2,6 +2,7 @@ import { Command, type Cluster, type Redis } from "ioredis";
 
 import { FreshpathError, InvalidError, UnauthorizedError } from "./errors.js";
 import type { HttpOptions } from "./event-stream.js";
+import type { Tracer } from "./tracing.js";
 
 const refreshIntervalMs = 2000;
 // Limits the refreshes that keys of unknown tables cause.
@@ -128,6 +129,7 @@ export class Connection {
   constructor(
     private readonly redis: Redis | Cluster,
     readonly http?: HttpOptions,
+    readonly tracer?: Tracer,
   ) {}
 
   /** Returns at least one cache, in random order, but for failedNode, which is last. */

@@ -8,6 +8,7 @@ import { exportIndex, findHighestIndex, indexLimit, parseIndex, type CommitIndex
 import { decodePage, type Page } from "./pages.js";
 import { checkAge, findLabels, listShedResults, readAsOf, type ReadReply, type Result } from "./results.js";
 import { encodeToken, type SessionState } from "./token.js";
+import { traceRead } from "./tracing.js";
 import { Watch, type State } from "./watch.js";
 
 // Ends a read that ioredis has lost. It is long enough to leave reconnections to ioredis.
@@ -157,8 +158,33 @@ export class Session {
     const paths = this.#addFloorOptions(commandArguments, description, tables);
     if (budgetMs !== undefined) commandArguments.push("BUDGET", String(budgetMs));
     const measureMs = startStopwatch();
-    const call = this.connection.callRead(name, keys[0], commandArguments) as Promise<ReadReply>;
-    const reply = await waitWithTimeout(call, readTimeoutMs, translateError);
+    const { tracer } = this.connection;
+    if (!tracer) {
+      const reply = await this.#sendRead(name, keys[0], commandArguments);
+      return this.#finishRead(description, keys, tables, paths, reply, measureMs);
+    }
+    const checkAges = await traceRead(tracer, name, paths, keys.length, async () => {
+      const reply = await this.#sendRead(name, keys[0], commandArguments);
+      return () => this.#finishRead(description, keys, tables, paths, reply, measureMs);
+    });
+    return checkAges();
+  }
+
+  /** Resolves to undefined after readTimeoutMs. */
+  #sendRead(name: string, firstKey: string, commandArguments: string[]): Promise<ReadReply | undefined> {
+    const call = this.connection.callRead(name, firstKey, commandArguments) as Promise<ReadReply>;
+    return waitWithTimeout(call, readTimeoutMs, translateError);
+  }
+
+  /** Raises the floors, and makes the last check of the ages. It can be repeated. */
+  #finishRead(
+    description: Description,
+    keys: readonly string[],
+    tables: Table[],
+    paths: string[],
+    reply: ReadReply | undefined,
+    measureMs: () => number,
+  ): (Result | StaleError)[] {
     if (!reply) return keys.map((key) => new StaleError(`key=${JSON.stringify(key)}: no reply within timeoutMs=${readTimeoutMs}`, "deadline_exceeded"));
     const labels = findLabels(keys, reply);
     if (!labels) return listShedResults(keys, reply);

@@ -5,6 +5,8 @@ import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { SpanKind, SpanStatusCode } from "@opentelemetry/api";
+import { BasicTracerProvider, InMemorySpanExporter, SimpleSpanProcessor } from "@opentelemetry/sdk-trace-base";
 import { createClient } from "@redis/client";
 import { Cluster, Redis } from "ioredis";
 import { createClient as createEarlierClient } from "redis-client-6.3";
@@ -59,6 +61,33 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     };
     return { redis, client, session, price, stock, card, interceptReplies };
   };
+
+  await test(`${mode}: reads have spans`, async (context) => {
+    const { redis, price, stock } = await setUp(context);
+    const exporter = new InMemorySpanExporter();
+    const tracer = new BasicTracerProvider({ spanProcessors: [new SimpleSpanProcessor(exporter)] }).getTracer("shop");
+    const session = await new Client(redis, { tracer }).createSession();
+    const getLastSpan = () => exporter.getFinishedSpans().slice(-1)[0];
+    await session.getMany([price, stock, price]);
+    assert.deepEqual([getLastSpan().name, getLastSpan().kind], ["freshpath read", SpanKind.CLIENT]);
+    assert.deepEqual(getLastSpan().attributes["freshpath.paths"], ["prices", "stock_levels"]);
+    assert.equal(getLastSpan().attributes["freshpath.key_count"], 3);
+    const { ageMs } = await retryWhileStale(() => session.get(price));
+    const spanAgeMs = getLastSpan().attributes["freshpath.age_ms"] as number;
+    assert.ok(spanAgeMs > 0 && spanAgeMs <= ageMs);
+    assert.equal(getLastSpan().attributes["freshpath.status"], "fresh");
+    assert.equal(getLastSpan().status.code, SpanStatusCode.UNSET);
+
+    const refusal: unknown = await session.getRange("price:{a}:", { budgetMs: 1 }).catch((error: unknown) => error);
+    assert.ok(refusal instanceof StaleError);
+    const { name, attributes, status } = getLastSpan();
+    assert.deepEqual([name, attributes["freshpath.status"]], ["freshpath range", "refused"]);
+    assert.equal(attributes["freshpath.refusal_code"], refusal.code);
+    assert.equal(status.code, SpanStatusCode.ERROR);
+
+    context.mock.method(exporter, "export", () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 200));
+    assert.ok((await retryWhileStale(() => session.get(price))).ageMs >= 200, "the age includes the end of the span");
+  });
 
   await test(`${mode}: pages follow the session and their cursor`, async (context) => {
     const { client, session } = await setUp(context);

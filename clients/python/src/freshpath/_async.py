@@ -4,6 +4,7 @@ from collections.abc import AsyncGenerator, Mapping, Sequence
 from contextlib import aclosing
 from decimal import Decimal
 from functools import partial
+from typing import Any
 
 import redis.asyncio
 
@@ -17,6 +18,7 @@ from ._event_stream import HttpOptions
 from ._pages import Page, build_range_command, decode_page
 from ._results import Result, build_read_command, get_only_result
 from ._session_base import CookieHolder, SessionBase
+from ._tracing import check_tracer, describe_results, start_read_span
 from ._watch import State, iterate_on_loop
 
 
@@ -67,7 +69,14 @@ class AsyncSession(SessionBase):
             description = self._follow_description(await load_description(self._connection, keys))
             paths = [description.get_table(key).path for key in keys]
         options, stopwatch = self._list_read_options(description, paths, budget_ms), Stopwatch()
-        reply = await self._connection.call_async(*command, *options)
+        if self._connection.tracer is None:
+            reply = await self._connection.call_async(*command, *options)
+        else:
+            # The end of the span can take time, so the ages are checked again after it.
+            with start_read_span(self._connection.tracer, command[0], paths) as span:
+                reply = await self._connection.call_async(*command, *options)
+                if span.is_recording():
+                    describe_results(span, self._finish_read(description, keys, paths, reply, stopwatch))
         return self._finish_read(description, keys, paths, reply, stopwatch)
 
     async def commit(
@@ -101,11 +110,16 @@ class AsyncClient:
     """A cluster, reached through redis_client, which the caller closes. It belongs to one event loop."""
 
     def __init__(
-        self, redis_client: redis.asyncio.Redis | redis.asyncio.RedisCluster, *, http: HttpOptions | None = None
+        self,
+        redis_client: redis.asyncio.Redis | redis.asyncio.RedisCluster,
+        *,
+        http: HttpOptions | None = None,
+        tracer: Any = None,
     ) -> None:
         check_redis_client(redis_client, is_async=True)
+        check_tracer(tracer)
         self._connection = AsyncConnection(redis_client)
-        self._connection.http = http
+        self._connection.http, self._connection.tracer = http, tracer
 
     async def create_session(self) -> AsyncSession:
         return await self.resume_session(None)

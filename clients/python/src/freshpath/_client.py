@@ -1,5 +1,6 @@
 import inspect
 from collections.abc import Mapping, Sequence
+from typing import Any
 
 import redis
 
@@ -10,6 +11,7 @@ from ._errors import ForeignSessionError, InvalidError
 from ._event_stream import HttpOptions
 from ._session import CookieSession, Session
 from ._token import decode_token
+from ._tracing import check_tracer
 
 
 def check_redis_client(redis_client: object, is_async: bool) -> None:
@@ -36,11 +38,14 @@ def decode_own_token(token: str | None, description: Description) -> dict[str, i
 class Client:
     """A cluster, reached through redis_client. Threads can share it. The caller closes redis_client."""
 
-    def __init__(self, redis_client: redis.Redis | redis.RedisCluster, *, http: HttpOptions | None = None) -> None:
-        """Only watches need http."""
+    def __init__(
+        self, redis_client: redis.Redis | redis.RedisCluster, *, http: HttpOptions | None = None, tracer: Any = None
+    ) -> None:
+        """Only watches need http. With an OpenTelemetry tracer, each read has a span."""
         check_redis_client(redis_client, is_async=False)
+        check_tracer(tracer)
         self._connection = Connection(redis_client)
-        self._connection.http = http
+        self._connection.http, self._connection.tracer = http, tracer
 
     def create_session(self) -> Session:
         """Return a session that has seen nothing."""

@@ -150,6 +150,7 @@ class Connection:
         self._redis = redis_client
         self._is_cluster = isinstance(redis_client, redis.RedisCluster)
         self.http: HttpOptions | None = None
+        self.tracer: Any = None
         self._description: Description | None = None
         self.commit_sample: ClockSample | None = None
         # Behind a load balancer, each connection of the pool can lead to another cache.

@@ -7,6 +7,7 @@ from ._errors import StaleError
 from ._pages import Page, build_range_command, decode_page
 from ._results import Result, build_read_command, get_only_result
 from ._session_base import CookieHolder, SessionBase
+from ._tracing import describe_results, start_read_span
 from ._watch import State, iterate_in_thread
 
 
@@ -63,7 +64,14 @@ class Session(SessionBase):
             description = self._load_description(keys)
             paths = [description.get_table(key).path for key in keys]
         options, stopwatch = self._list_read_options(description, paths, budget_ms), Stopwatch()
-        reply = self._connection.call_command(*command, *options)
+        if self._connection.tracer is None:
+            reply = self._connection.call_command(*command, *options)
+        else:
+            # The end of the span can take time, so the ages are checked again after it.
+            with start_read_span(self._connection.tracer, command[0], paths) as span:
+                reply = self._connection.call_command(*command, *options)
+                if span.is_recording():
+                    describe_results(span, self._finish_read(description, keys, paths, reply, stopwatch))
         return self._finish_read(description, keys, paths, reply, stopwatch)
 
     def commit(
