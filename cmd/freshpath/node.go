@@ -73,6 +73,9 @@ type nodeCommand struct {
 	// ForceTopology moves a stopped cluster to new addresses. It is off because it skips the checks of
 	// `topology apply`; turn it on, on every node, only for that move (journal/control-plane.md).
 	ForceTopology bool `help:"Let the topology file replace a stored topology of a lower version."`
+	// ShutdownDelay saves go-redis 25 s of timeouts where a stopped cache's address drops packets, as a pod's does. It is
+	// off because it slows every stop; turn it on there, and behind a load balancer (journal/helm-chart.md).
+	ShutdownDelay time.Duration `help:"Before it stops, a cache fails /readyz, sends Redis cluster clients away, and serves for this long." placeholder:"DURATION"`
 	joinFlags
 	postgresFlag
 	diagnosticFlags
@@ -91,6 +94,8 @@ func (c *nodeCommand) Validate() error {
 		return errors.New("--force-topology needs --topology")
 	case hasSeed && c.Slots != "" && c.Replaces != "":
 		return errors.New("--replaces takes the slots of that node; omit --slots")
+	case c.ShutdownDelay < 0:
+		return fmt.Errorf("--shutdown-delay=%v must not be negative", c.ShutdownDelay)
 	case !hasSeed && c.Name == "":
 		return errors.New("--topology needs --name")
 	case !hasSeed && c.Role+c.Region+c.Host+c.Slots+c.Replaces != "":
@@ -105,7 +110,7 @@ func (c *nodeCommand) Run(ctx context.Context, access *accessFlags) (err error) 
 	options := node.Options{
 		Name: c.Name, ListenHost: c.ListenHost, RequiresLoopback: access.IdentityDir == "", ForcesTopology: c.ForceTopology,
 		PostgresURL: c.Postgres, ServesProfiles: c.Pprof, Logger: c.newLogger(), Metrics: prometheus.NewRegistry(),
-		Stalls: watch.ProcessStalls,
+		Stalls: watch.ProcessStalls, ShutdownDelay: c.ShutdownDelay,
 	}
 	if access.IdentityDir != "" {
 		if options.Identity, err = security.LoadIdentity(access.IdentityDir); err != nil {

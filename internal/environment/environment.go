@@ -66,6 +66,8 @@ type Environment struct {
 	AwaitsSettings atomic.Bool
 	// IsCutOff says that a cache is past its tightest budget while other caches may not be. Its health checks then fail.
 	IsCutOff atomic.Bool
+	// IsStopping says that a cache serves only until its clients have left. Its health checks then fail.
+	IsStopping atomic.Bool
 	// Settings is nil where Config and Topology come from no cluster; see GetSettings.
 	Settings atomic.Pointer[Settings]
 	// SettingsVersion is stored after Config and Guard have its settings. The node uses no watermark of a later one.

@@ -63,7 +63,9 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 		writeText(response, http.StatusOK, "ok")
 	})
 	routes.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		if status := n.getStatus(); status.IsReady && status.IsCutOff {
+		if status := n.getStatus(); n.env.IsStopping.Load() {
+			writeText(response, http.StatusServiceUnavailable, "not ready: this cache is stopping")
+		} else if status.IsReady && status.IsCutOff {
 			writeText(response, http.StatusServiceUnavailable, "not ready: this cache is stale, and others may not be")
 		} else if status.IsReady {
 			writeText(response, http.StatusOK, "ready")

@@ -64,6 +64,8 @@ type Options struct {
 	Join           *Join
 	// AllowsRestart lets an operator end Run with ErrRestartRequested.
 	AllowsRestart bool
+	// ShutdownDelay is how long a cache serves after it has announced a planned stop.
+	ShutdownDelay time.Duration
 	// ProcessStartedAt is that of environment.Environment.
 	ProcessStartedAt time.Time
 	// CheckRestart, if set, can refuse an operator's restart. It receives the active cluster version.

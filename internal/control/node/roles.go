@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/frontend/resp"
 	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/liveness"
 	"github.com/betterfield/freshpath/internal/role/cache"
 	"github.com/betterfield/freshpath/internal/role/gateway"
@@ -62,6 +63,9 @@ func (n *node) handOver() {
 	if started := n.started.Load(); started != nil {
 		if member, isSource := started.role.(*source.Source); isSource {
 			member.HandOver(n.ctx)
+		} else if n.env.Self.Role == topology.RoleCache && n.options.ShutdownDelay > 0 {
+			n.env.IsStopping.Store(true)
+			watch.Sleep(n.ctx, n.options.ShutdownDelay)
 		}
 	}
 }

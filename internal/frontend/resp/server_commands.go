@@ -13,7 +13,7 @@ import (
 func executeInfo(c *connection, arguments [][]byte) error {
 	s := c.server
 	role := "role:master"
-	if s.env.IsCutOff.Load() {
+	if s.env.IsCutOff.Load() || s.env.IsStopping.Load() {
 		// The usual check of a load balancer expects role:master. PING still succeeds, for clients with no other address.
 		role = "role:slave\r\nmaster_link_status:down"
 	}

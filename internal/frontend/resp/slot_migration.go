@@ -42,7 +42,7 @@ type slotMigration struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	push   string
-	// isPlanned says that the node was drained or removed. A stale one sends no error as a notification.
+	// isPlanned says that the node is drained, removed or stopping. A stale one sends no error as a notification.
 	isPlanned bool
 
 	mutex sync.Mutex
@@ -65,7 +65,7 @@ func (s *Server) watchAssignments(ctx context.Context) {
 			ended := s.slotMigration.Swap(newSlotMigration())
 			ended.push = encodeMigration(previous[0].Caches[0].RESPAddress, assignments)
 			self, isListed := s.env.Topology.Load().FindNode(s.env.Self.Name)
-			ended.isPlanned = !isListed || self.State != topology.StateActive
+			ended.isPlanned = !isListed || self.State != topology.StateActive || s.env.IsStopping.Load()
 			ended.cancel()
 		}
 		previous = owned

@@ -8,6 +8,7 @@
 //
 //   - A silent cache is omitted within 3 s, and a live one is not (TestLargeRegionOmitsExactlyTheDeadCaches).
 //   - A killed cache is omitted without a timeout (TestKilledCacheIsOmittedAtOnce).
+//   - A stopping cache is omitted while it still serves (TestStoppingCacheIsOmitted).
 //   - A stale cache is omitted only beside a fresh one of its shard (TestStaleCacheIsOmittedOnlyBesideFreshOne).
 //   - A cache that may be cut off does not draw clients to itself (TestIsolatedCacheKeepsAdvertisingOthers).
 //   - A cache counts as cut off beside others that may serve, and never for a source outage (TestCutOffCache).
@@ -45,6 +46,7 @@ const (
 )
 
 // report is what a cache has said of itself at issuedAt or, with hasExited, what a neighbor has observed.
+// A stopping cache reports its own exit in advance.
 type report struct {
 	issuedAt           freshness.Moment
 	isFresh, hasExited bool
@@ -161,13 +163,13 @@ func (d *Detector) isSilent(state *cacheState, now clock.Time) bool {
 
 // updateConditions returns the caches that are not healthy.
 func (d *Detector) updateConditions() map[string]condition {
-	age, now := d.cache.GetBaseAge(), d.env.Clock.Now()
+	age, now, isStopping := d.cache.GetBaseAge(), d.env.Clock.Now(), d.env.IsStopping.Load()
 	isFresh := !slices.ContainsFunc(d.env.Config.Load().Paths, func(path *config.Path) bool { return age > path.Limits.Budget })
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.pauses.ExpectWakeup(updateInterval)
 	if self := d.states[xxh3.HashString(d.env.Self.Name)]; self != nil {
-		self.report = report{issuedAt: freshness.NewMoment(now), isFresh: isFresh}
+		d.mergeReport(self, report{issuedAt: freshness.NewMoment(now), isFresh: isFresh, hasExited: isStopping})
 	}
 	silentCount, hasFreshCache := 0, map[keyspace.SlotRange]bool{}
 	for _, state := range d.states {

@@ -120,6 +120,19 @@ func TestKilledCacheIsOmittedAtOnce(t *testing.T) {
 	})
 }
 
+func TestStoppingCacheIsOmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caches := startRegion(t, 5, 10)
+		caches[0].env.IsStopping.Store(true)
+		for range 20 {
+			time.Sleep(2 * updateInterval)
+			for _, c := range caches {
+				c.requireOmitted(t, 0)
+			}
+		}
+	})
+}
+
 func TestLiveCacheOverridesReportOfItsExit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		caches := startRegion(t, 5, 10)
