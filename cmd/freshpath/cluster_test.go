@@ -85,6 +85,19 @@ func TestNodesJoinFromASeedAndTakeOver(t *testing.T) {
 	cluster.waitForValue("price:a", "1")
 }
 
+func TestGenerateWarnsOfRegionWithOneCache(t *testing.T) {
+	t.Parallel()
+	for flag, expectedCount := range map[string]int{"--shards=1": 2, "--shards=2": 0, "--caches=2": 0} {
+		var warnings strings.Builder
+		command := newCommand(t, "topology", "generate", "--caches=1", flag, "east=e1", "west=w1")
+		command.Stderr = &warnings
+		content, err := command.Output()
+		require.NoError(t, err, &warnings)
+		require.NotContains(t, string(content), "warning")
+		require.Equal(t, expectedCount, strings.Count(warnings.String(), "has one cache"), flag)
+	}
+}
+
 func TestHostsRunOneGeneratedTopology(t *testing.T) {
 	t.Parallel()
 	hosts := []string{"127.0.0.1", "127.0.0.2"}

@@ -45,9 +45,16 @@ func (c *topologyGenerateCommand) Run() error {
 		}
 	}
 	placement, err := localcluster.PlanMachines(c.buildShape(0), machines, c.BasePort)
-	if err == nil {
-		_, err = os.Stdout.Write(config.FormatTopology(placement))
+	if err != nil {
+		return err
 	}
+	for _, region := range placement.ListRegions() {
+		if c.Shards*c.Caches == 1 {
+			fmt.Fprintf(os.Stderr, "warning: region %s has one cache. A Redis cluster client learns only the caches of one "+
+				"region, and fails while that cache is down; pass --caches 2 or more\n", region)
+		}
+	}
+	_, err = os.Stdout.Write(config.FormatTopology(placement))
 	return err
 }
 
