@@ -1,0 +1,17 @@
+{{- range $role, $podCount := include "freshpath.podCounts" . | fromYaml }}
+{{- if $podCount }}
+{{- $selector := include "freshpath.selector" (dict "Release" $.Release "role" $role) }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $.Release.Name }}-{{ $role }}
+  labels: {{- $selector | nindent 4 }}
+spec:
+  maxUnavailable: 1
+  # A source member that is not ready can still have the evidence that the recovery of the others needs.
+  unhealthyPodEvictionPolicy: {{ eq $role "source" | ternary "IfHealthyBudget" "AlwaysAllow" }}
+  selector:
+    matchLabels: {{- $selector | nindent 6 }}
+{{- end }}
+{{- end }}
