@@ -239,4 +239,5 @@ func TestScalingAndUpgrade(t *testing.T) {
 	require.Same(t, lastSource, r.getPod("source-2"))
 	requireNodeCount(7)
 	r.waitForPrice("price", 1)
+	require.Equal(t, "freshpath:2", r.evictPod("source-2").Spec.Containers[0].Image)
 }
