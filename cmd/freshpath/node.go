@@ -73,8 +73,8 @@ type nodeCommand struct {
 	// ForceTopology moves a stopped cluster to new addresses. It is off because it skips the checks of
 	// `topology apply`; turn it on, on every node, only for that move (journal/control-plane.md).
 	ForceTopology bool `help:"Let the topology file replace a stored topology of a lower version."`
-	// ShutdownDelay saves go-redis 25 s of timeouts where a stopped cache's address drops packets, as a pod's does. It is
-	// off because it slows every stop; turn it on there, and behind a load balancer (journal/helm-chart.md).
+	// ShutdownDelay saves go-redis 25 s of timeouts where a stopped cache's address drops packets, as a pod's does.
+	// It is off because it slows every stop; turn it on there, and behind a load balancer (journal/helm-chart.md).
 	ShutdownDelay time.Duration `help:"Before it stops, a cache fails /readyz, sends Redis cluster clients away, and serves for this long." placeholder:"DURATION"`
 	joinFlags
 	postgresFlag

@@ -50,8 +50,8 @@ func (c *topologyGenerateCommand) Run() error {
 	}
 	for _, region := range placement.ListRegions() {
 		if c.Shards*c.Caches == 1 {
-			fmt.Fprintf(os.Stderr, "warning: region %s has one cache. A Redis cluster client learns only the caches of one "+
-				"region, and fails while that cache is down; pass --caches 2 or more\n", region)
+			fmt.Fprintf(os.Stderr, "warning: region %s has one cache. A Redis cluster client learns only the "+
+				"caches of one region, and fails while that cache is down; pass --caches 2 or more\n", region)
 		}
 	}
 	_, err = os.Stdout.Write(config.FormatTopology(placement))

@@ -78,7 +78,8 @@ func createContainer(object *podObject, address string) (*container, error) {
 		volumeDirectories[volume.Name] = directory
 	}
 	for _, mount := range c.VolumeMounts {
-		mounts += fmt.Sprintf("%s %s none bind,X-mount.mkdir\n", volumeDirectories[mount.Name], c.rootDirectory+mount.MountPath)
+		mounts += fmt.Sprintln(volumeDirectories[mount.Name], c.rootDirectory+mount.MountPath,
+			"none bind,X-mount.mkdir")
 	}
 	for _, variable := range c.Env {
 		value := map[string]string{"metadata.name": object.Metadata.Name}[variable.ValueFrom.FieldRef.FieldPath]
@@ -94,7 +95,8 @@ func createContainer(object *podObject, address string) (*container, error) {
 			c.Args[i] = strings.ReplaceAll(c.Args[i], "$("+variable.Name+")", value)
 		}
 	}
-	return c, runScript(`mkdir -p "$1/etc"; mkdir -p -m 1777 "$2"; cd "$1"; ln -s usr/lib usr/lib64 .; ln "$3/freshpath" .
+	return c, runScript(`mkdir -p "$1/etc"; mkdir -p -m 1777 "$2"; cd "$1"
+		ln -s usr/lib usr/lib64 .; ln "$3/freshpath" .
 		echo "nameserver $4" > etc/resolv.conf; printf %s "$5" > etc/fstab`,
 		c.rootDirectory, sharedMemory, workDirectory, bridgeAddress, mounts)
 }
@@ -117,15 +119,17 @@ func createVolume(object *podObject, volume volumeSpec) (directory string, err e
 	if err == nil {
 		err = os.MkdirAll(directory, directoryMode)
 	}
+	fileMode := volume.ConfigMap.DefaultMode | volume.Secret.DefaultMode
 	for name, content := range files {
 		if err == nil {
-			err = os.WriteFile(filepath.Join(directory, name), []byte(content), volume.ConfigMap.DefaultMode|volume.Secret.DefaultMode)
+			err = os.WriteFile(filepath.Join(directory, name), []byte(content), fileMode)
 		}
 	}
 	if err != nil {
 		return "", err
 	}
-	return directory, runScript(`chmod $1 "$3"; chgrp -R $2 "$3"`, fmt.Sprintf("%o", directoryMode), fmt.Sprint(groupID), directory)
+	return directory, runScript(`chmod $1 "$3"; chgrp -R $2 "$3"`,
+		fmt.Sprintf("%o", directoryMode), fmt.Sprint(groupID), directory)
 }
 
 // fetchFiles returns the data of a ConfigMap or a Secret.
@@ -147,7 +151,8 @@ func fetchFiles(namespace, resource, name string) (map[string]string, error) {
 
 // newCommand runs the image's program. The mounts exist only in the mount namespace that `ip netns exec` creates.
 func (c *container) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	const script = `mount --all --fstab "$0/etc/fstab"; user=$1; shift; exec chroot --userspec=$user "$0" /freshpath "$@"`
+	const script = `mount --all --fstab "$0/etc/fstab"; user=$1; shift
+		exec chroot --userspec=$user "$0" /freshpath "$@"`
 	prefix := []string{"netns", "exec", c.address, "sh", "-ec", script, c.rootDirectory, c.user}
 	command := exec.CommandContext(ctx, "ip", append(prefix, arguments...)...)
 	command.Env = c.environment

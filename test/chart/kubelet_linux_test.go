@@ -104,7 +104,8 @@ func (k *kubelet) handlePod(object podObject, _ bool) {
 
 // waitWhile reports whether the condition ended before ctx did.
 func waitWhile(ctx context.Context, isWaiting func() bool) bool {
-	for isWaiting() && watch.Sleep(ctx, poller.Interval) {
+	for isWaiting() && ctx.Err() == nil {
+		watch.Sleep(ctx, poller.Interval)
 	}
 	return ctx.Err() == nil
 }
@@ -125,8 +126,9 @@ func (k *kubelet) runPod(ctx context.Context, p *pod) error {
 		return err
 	}
 	c, err := createContainer(&p.podObject, address)
+	binding := fmt.Sprintf(`{"metadata": {"name": %q}, "target": {"name": "host"}}`, name)
 	err = errors.Join(err,
-		callAPI("POST", path+"/binding", fmt.Sprintf(`{"metadata": {"name": %q}, "target": {"name": "host"}}`, name), nil),
+		callAPI("POST", path+"/binding", binding, nil),
 		callAPI("PATCH", path+"/status", fmt.Sprintf(`{"status": {"phase": "Running", "podIP": %q}}`, address), nil))
 	// The chart's delays then compete with dnsDelay and routeDelay alone, however slow the controllers are.
 	waitWhile(ctx, func() bool { return err == nil && !k.isEndpoint(p.Spec.Subdomain, address) })
@@ -164,7 +166,8 @@ func (k *kubelet) runContainer(ctx context.Context, p *pod, c *container) error 
 		})
 	})
 	cancelStop := context.AfterFunc(ctx, func() {
-		kill := time.AfterFunc(convertSeconds(p.Spec.TerminationGracePeriodSeconds), func() { _ = command.Process.Kill() })
+		gracePeriod := convertSeconds(p.Spec.TerminationGracePeriodSeconds)
+		kill := time.AfterFunc(gracePeriod, func() { _ = command.Process.Kill() })
 		defer kill.Stop()
 		waitWhile(runningCtx, func() bool { return k.isEndpoint(releaseName+"-cache", c.address) })
 		_ = command.Process.Signal(syscall.SIGTERM)
@@ -196,7 +199,7 @@ func runProbe(ctx context.Context, address string, probe probeSpec, report func(
 	url := fmt.Sprintf("%s://%s:%d%s", probe.HTTPGet.Scheme, address, probe.HTTPGet.Port, probe.HTTPGet.Path)
 	failureCount := 0
 	for delay := probe.InitialDelaySeconds; watch.Sleep(ctx, convertSeconds(delay)); delay = probe.PeriodSeconds {
-		request, _ := http.NewRequestWithContext(ctx, "GET", url, nil)
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 		request.Close = true
 		response, err := client.Do(request)
 		if err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {

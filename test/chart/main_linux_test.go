@@ -68,7 +68,8 @@ func runInNamespaces() error {
 	arguments := []string{"--net", "--mount", "--pid", "--kill-child", "--mount-proc", os.Args[0], "-test.parallel=16"}
 	command := exec.Command("unshare", append(arguments, os.Args[1:]...)...)
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
-	command.Env = append(os.Environ(), directoryVariable+"="+directory, "KUBECONFIG="+filepath.Join(directory, "kubeconfig"))
+	command.Env = append(os.Environ(), directoryVariable+"="+directory,
+		"KUBECONFIG="+filepath.Join(directory, "kubeconfig"))
 	return command.Run()
 }
 

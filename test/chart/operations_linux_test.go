@@ -101,8 +101,12 @@ func (r *release) drainPods() {
 		}
 	}
 	isEvicted := map[string]bool{}
-	poller.WaitUntil(r.t, "every pod was replaced", func() bool {
-		time.Sleep(4 * poller.Interval)
+	drainPoller := poller
+	drainPoller.Interval, drainPoller.DescribeState = 4*poller.Interval, func() string {
+		return r.runTool("kubectl", "get", "pods,poddisruptionbudgets", "--output=custom-columns=NAME:.metadata.name,"+
+			"READY:.status.conditions[0].status,DISRUPTED:.status.disruptedPods")
+	}
+	drainPoller.WaitUntil(r.t, "every pod was replaced", func() bool {
 		replacedCount := 0
 		for name, original := range originals {
 			if isEvicted[name] = isEvicted[name] || r.tryEviction(name); r.getPod(name) != original {
@@ -124,7 +128,9 @@ func TestDrainsFailNoRequestOnPostgresWithGateways(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartServer(t, append(pgtest.ConnectorSettings, "listen_addresses = '*'")...)
 	server.Execute("CREATE TABLE prices (store int, sku text, cents int, PRIMARY KEY (store, sku))",
-		"DO $$BEGIN EXECUTE format('COPY (SELECT ''host all all samenet trust'') TO %L', current_setting('hba_file')); END$$",
+		`DO $$BEGIN
+			EXECUTE format('COPY (SELECT ''host all all samenet trust'') TO %L', current_setting('hba_file'));
+		END$$`,
 		"SELECT pg_reload_conf()")
 	cfg, err := config.Parse("config.yaml", []byte(pricesConfig+postgresSection))
 	require.NoError(t, err)
@@ -157,7 +163,8 @@ func TestRecoveringMemberBlocksTheNextEviction(t *testing.T) {
 
 	r.blockedNames.Store(releaseName+"-source-1", true)
 	r.evictPod("source-1")
-	require.Less(t, poller.WaitUntil(t, "a write succeeded", func() bool { return r.putPrice(2) == nil }), recoveryTimeout)
+	outage := poller.WaitUntil(t, "a write succeeded", func() bool { return r.putPrice(2) == nil })
+	require.Less(t, outage, recoveryTimeout)
 	r.waitForPrice("price", 1)
 	require.False(t, r.tryEviction("source-2"))
 

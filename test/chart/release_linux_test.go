@@ -63,7 +63,8 @@ func installRelease(t *testing.T, configText, postgresURL string, flags ...strin
 	r.token, err = security.ReadToken(filepath.Join(securityDirectory, security.AdminTokenFileName))
 	require.NoError(t, err)
 
-	r.runTool("kubectl", "create", "secret", "generic", "identity", "--from-file", filepath.Join(securityDirectory, "node"))
+	r.runTool("kubectl", "create", "secret", "generic", "identity",
+		"--from-file", filepath.Join(securityDirectory, "node"))
 	if postgresURL != "" {
 		r.runTool("kubectl", "create", "secret", "generic", "postgres", "--from-literal", "url="+postgresURL)
 		flags = append(flags, "--set=postgresSecret=postgres")

@@ -1,6 +1,7 @@
 package chart
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -16,7 +17,8 @@ import (
 )
 
 func renderChart(t *testing.T, flags ...string) string {
-	return requireSuccess(t, "helm", append([]string{"template", releaseName, chartDirectory, requiredValues}, flags...)...)
+	arguments := []string{"template", releaseName, chartDirectory, requiredValues}
+	return requireSuccess(t, "helm", append(arguments, flags...)...)
 }
 
 func TestEveryOptionPassesTheAPIServer(t *testing.T) {
@@ -31,8 +33,9 @@ shards: 2
 gateway: {count: 2, cpu: 0.5, priorityClassName: high}
 source: {nodeSelector: {disk: ssd}, tolerations: [{key: storage, operator: Exists}], podAnnotations: {a: "true"}}`))
 	validate := func(manifest string) (output string, exitCode int) {
-		return testcluster.RunProgram(t, "kubectl", "create", "--dry-run=server", "--validate=strict", "--warnings-as-errors",
-			"--namespace", namespace, "--filename", testcluster.WriteFile(t, "manifest.yaml", manifest))
+		return testcluster.RunProgram(t, "kubectl", "create", "--dry-run=server", "--validate=strict",
+			"--warnings-as-errors", "--namespace", namespace,
+			"--filename", testcluster.WriteFile(t, "manifest.yaml", manifest))
 	}
 	output, exitCode := validate(manifest)
 	require.Zero(t, exitCode, output)
@@ -64,7 +67,7 @@ func TestPodsRunOnlyANodeWithAMemoryLimit(t *testing.T) {
 			}
 		}
 		err := decoder.Decode(&object)
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return
 		}
 		require.NoError(t, err)
@@ -95,7 +98,8 @@ func TestTopologyEqualsTheGeneratedOne(t *testing.T) {
 		{Regions: 1, Sources: 5, Shards: 7, Replicas: 3, Caches: 4, Views: 7, Gateways: 2},
 	} {
 		manifest := renderChart(t, "--show-only=templates/configmap.yaml", fmt.Sprintf(
-			"--set=source.count=%d,shards=%d,replica.countPerShard=%d,cache.countPerShard=%d,view.count=%d,gateway.count=%d",
+			"--set=source.count=%d,shards=%d,replica.countPerShard=%d,"+
+				"cache.countPerShard=%d,view.count=%d,gateway.count=%d",
 			shape.Sources, shape.Shards, shape.Replicas, shape.Caches, shape.Views, shape.Gateways))
 		var configMap struct{ Data map[string]string }
 		require.NoError(t, yaml.Unmarshal([]byte(manifest), &configMap))
@@ -121,7 +125,8 @@ func TestBadValuesAreRefused(t *testing.T) {
 		"config=postgres: null": "needs both postgresSecret and a config",
 		"postgresSecret=a":      "needs both postgresSecret and a config",
 	} {
-		output, exitCode := testcluster.RunProgram(t, "helm", "template", chartDirectory, requiredValues, "--set", values)
+		output, exitCode := testcluster.RunProgram(t,
+			"helm", "template", chartDirectory, requiredValues, "--set", values)
 		require.NotZero(t, exitCode, values)
 		require.Contains(t, output, expected, values)
 	}
