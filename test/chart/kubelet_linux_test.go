@@ -114,6 +114,19 @@ func (k *kubelet) isEndpoint(service, address string) bool {
 	return slices.Contains(k.endpoints.listAddresses(service, "", time.Now()), address)
 }
 
+func (k *kubelet) isEvictionPending(name string) (isPending bool) {
+	var budgets struct {
+		Items []struct {
+			Status struct{ DisruptedPods map[string]string }
+		}
+	}
+	k.reportError(callAPI("GET", "/apis/policy/v1/namespaces/"+k.namespace+"/poddisruptionbudgets", "", &budgets))
+	for _, budget := range budgets.Items {
+		isPending = isPending || budget.Status.DisruptedPods[name] != ""
+	}
+	return isPending
+}
+
 // runPod takes a ctx that ends when the pod's deletion starts.
 func (k *kubelet) runPod(ctx context.Context, p *pod) error {
 	name, path := p.Metadata.Name, k.getPodPath(p.Metadata.Name)
@@ -136,7 +149,10 @@ func (k *kubelet) runPod(ctx context.Context, p *pod) error {
 	for ; err == nil && waitWhile(ctx, isBlocked); watch.Sleep(ctx, restartDelay) {
 		err = k.runContainer(ctx, p, c)
 	}
-	return errors.Join(err, deletePodNetwork(address), callAPI("DELETE", path+"?gracePeriodSeconds=0", "", nil))
+	err = errors.Join(err, deletePodNetwork(address))
+	// A budget whose controller has missed the deletion would count the next pod of this name as evicted for 2 minutes.
+	waitWhile(k.t.Context(), func() bool { return k.isEvictionPending(name) })
+	return errors.Join(err, callAPI("DELETE", path+"?gracePeriodSeconds=0", "", nil))
 }
 
 // runContainer returns an error if the container does not stop cleanly within its grace period.
