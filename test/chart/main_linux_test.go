@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"os"
 	"os/exec"
@@ -36,6 +37,7 @@ func TestMain(m *testing.M) {
 		if err := errors.Join(startNetwork(), startControlPlane()); err != nil {
 			log.Fatal(err)
 		}
+		_, _ = io.Copy(io.Discard, os.Stdin)
 		m.Run()
 	} else if err := checkPrerequisites(); err != nil && os.Getenv(requiredVariable) == "" {
 		log.Print("skipping the chart's tests: ", err)
@@ -61,16 +63,23 @@ func runInNamespaces() error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
-	if _, err := executable.Build(context.Background(), directory); err != nil {
-		return err
-	}
 	// The tests mostly wait, so all of them run at once, whatever the number of cores.
 	arguments := []string{"--net", "--mount", "--pid", "--kill-child", "--mount-proc", os.Args[0], "-test.parallel=16"}
 	command := exec.Command("unshare", append(arguments, os.Args[1:]...)...)
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	command.Env = append(os.Environ(), directoryVariable+"="+directory,
 		"KUBECONFIG="+filepath.Join(directory, "kubeconfig"))
-	return command.Run()
+	input, err := command.StdinPipe()
+	if err != nil {
+		return err
+	} else if err := command.Start(); err != nil {
+		return err
+	}
+	// The build can need the network. It overlaps the start of the control plane, and the end of input reports its end.
+	if _, err = executable.Build(context.Background(), directory); err != nil {
+		_ = command.Process.Kill()
+	}
+	return errors.Join(err, input.Close(), command.Wait())
 }
 
 func runScript(script string, arguments ...string) error {
