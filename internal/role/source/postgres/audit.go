@@ -99,7 +99,7 @@ func ReadSample(
 			}
 			return nil
 		}
-		pageCounts, _, _, err := reader.readFiles(ctx)
+		pageCounts, _, _, err := reader.readFiles(ctx, nil)
 		if err == nil && len(keys) > 0 {
 			err = reader.readKeys(ctx, keys, visit)
 		}
