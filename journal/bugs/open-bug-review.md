@@ -1,6 +1,6 @@
 # What is left to try for the open bugs
 
-Model-labelled reviews read each argument that a [known issue](../../README.md#known-issues) has no fix, at 65f5899 and again at 6644095.
+Model-labelled reviews read each argument that a [known issue](../../docs/known-issues.md) has no fix, at 65f5899 and again at 6644095.
 
 They found these sound: a write that the network delays on an open connection, an isolated first member, old copies before a later node connects, a misspelled JSON member, a promoted standby that no connector reaches,
 a frozen cache or upstream that is also cut off, a node that neither the cluster nor the command reaches, reads before a restore, a PostgreSQL failover that loses commits, and a stock client that uses an answer late.

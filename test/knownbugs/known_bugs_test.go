@@ -41,6 +41,8 @@ const (
 // tracebackPattern matches an uncaught exception, for which Python also exits with 1.
 var tracebackPattern = regexp.MustCompile(`(?m)^  File ".*(\n.*){0,3}\s*\z`)
 
+var scriptLinkPattern = regexp.MustCompile(`\(\.\./test/knownbugs/testdata/([\w-]+/[\w-]+)/run\)`)
+
 // listScripts returns AREA/NAME of each script named fileName.
 func listScripts(t *testing.T, fileName string) (names []string) {
 	paths, err := filepath.Glob("testdata/*/*/" + fileName)
@@ -51,11 +53,11 @@ func listScripts(t *testing.T, fileName string) (names []string) {
 	return names
 }
 
-func TestReadmeListsEachScript(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestKnownIssuesListEachScript(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
 	var listed []string
-	for _, match := range regexp.MustCompile(`\(test/knownbugs/testdata/([\w-]+/[\w-]+)/run\)`).FindAllStringSubmatch(string(readme), -1) {
+	for _, match := range scriptLinkPattern.FindAllStringSubmatch(string(page), -1) {
 		listed = append(listed, match[1])
 	}
 	slices.Sort(listed)
@@ -135,7 +137,7 @@ func runEachScript(t *testing.T, fileName string, check func(t *testing.T, isRac
 	}
 }
 
-// TestKnownBugsShow fails for a bug that no longer shows, whose script and line in the README must then go.
+// TestKnownBugsShow fails for a bug that no longer shows, whose script and row in the known issues must then go.
 func TestKnownBugsShow(t *testing.T) {
 	runEachScript(t, "run", func(t *testing.T, isRace bool, runScript func() (bool, error)) {
 		var err error
