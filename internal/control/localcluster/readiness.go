@@ -240,7 +240,24 @@ func (c *Cluster) probeCache(ctx context.Context, cache topology.Node, faults *t
 			break
 		}
 	}
-	for _, table := range c.directory.config.Tables {
+	err := c.probeTables(ctx, cache, c.directory.config, faults)
+	if err == nil {
+		return nil
+	}
+	// The source can record the types of the keys after checkSettings, and the cache then refuses keys of other types.
+	if document, fetchErr := node.FetchSettings(ctx, cache.HTTPAddress); fetchErr == nil &&
+		!document.Typing.Equals(c.directory.config.Typing) {
+		if configuration, parseErr := document.ParseConfig(); parseErr == nil {
+			return c.probeTables(ctx, cache, configuration, faults)
+		}
+	}
+	return err
+}
+
+func (c *Cluster) probeTables(
+	ctx context.Context, cache topology.Node, configuration *config.Config, faults *tableFaults,
+) error {
+	for _, table := range configuration.Tables {
 		if table.View != nil && c.options.Shape.Views == 0 {
 			continue
 		}
