@@ -102,6 +102,14 @@ func TestViewIsEvaluatedFromItsBaseTables(t *testing.T) {
 	require.Equal(t, `{"in_stock_count":2,"units":5}`, s.findVersion("aisle_stock:{s}:a1", 12).value)
 }
 
+func TestViewOmitsRowsThatCannotBeEvaluated(t *testing.T) {
+	rows := change.Batch{}.AppendSet(5, []byte("stock:{s}:a"), []byte(`{"aisle":1,"quantity":2}`))
+	s := loadSample(t, "aisle_stock", rows.AppendSet(6, []byte("stock:{s}:b"), []byte(`{"quantity":3}`)))
+	changes := change.Batch{}.AppendSet(12, []byte("stock:{s}:c"), []byte("not JSON"))
+	require.NoError(t, s.ApplySegment(change.Segment{From: 10, Through: 20, Changes: changes}))
+	require.Equal(t, `{"in_stock_count":1,"units":2}`, s.findVersion("aisle_stock:{s}:a1", 12).value)
+}
+
 func TestPageMustHaveEveryRowUpToItsLast(t *testing.T) {
 	var rows change.Batch
 	for _, suffix := range "abc" {

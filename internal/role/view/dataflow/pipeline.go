@@ -57,7 +57,7 @@ type Options struct {
 	Index freshness.CommitIndex
 	// ChunkLength is how many rows of a transaction a stage applies at a time. Zero selects the default.
 	ChunkLength int
-	// ReportError is called for each evaluation that fails. key is valid during the call.
+	// ReportError, if set, is called for each evaluation that fails. key is valid during the call.
 	ReportError func(key []byte, rowError *viewlang.RowError)
 	// BeginLargeChange, if set, is called at most once during ApplyChanges, with the view's rows after
 	// the transaction at appliedIndex, or before the first one if that is zero.

@@ -194,7 +194,7 @@ func (s *stage) selectNeeded(contribution viewlang.Contribution) viewlang.Contri
 }
 
 func (s *stage) reportError(key []byte, rowError *viewlang.RowError) {
-	if rowError != nil && !s.pipeline.isRestoring {
+	if rowError != nil && !s.pipeline.isRestoring && s.pipeline.ReportError != nil {
 		s.pipeline.ReportError(key, rowError)
 	}
 }
