@@ -51,7 +51,7 @@ func TestMonitoringOnSecuredCluster(t *testing.T) {
 			names := regexp.MustCompile(`\bfreshpath_\w+`).FindAllString(string(content), -1)
 			require.NotEmpty(t, names, fileName)
 			for _, name := range slices.DeleteFunc(names, isConnectorMetric) {
-				require.True(t, regexp.MustCompile(`(?m)^`+name+`[ {]`).MatchString(exposition), "%s names metric=%s, which no node exports", fileName, name)
+				require.True(t, regexp.MustCompile(`(?m)^`+name+`(_bucket)?[ {]`).MatchString(exposition), "%s names metric=%s, which no node exports", fileName, name)
 			}
 		}
 	})

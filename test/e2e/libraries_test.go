@@ -73,7 +73,7 @@ func runPackageTests(t *testing.T, c *cluster, options freshpath.Options, variab
 		runSuite(t, "python", `Ran [1-9]\d* tests`, "python3", "-m", "unittest", "discover", "tests")
 	})
 	t.Run("typescript", func(t *testing.T) {
-		requireInstalled(t, "the node_modules of clients/typescript", "node", "../../clients/typescript/node_modules/typescript/bin/tsc", "--version")
+		requireInstalled(t, "the node_modules of clients/typescript", "npm", "ls", "--prefix", "../../clients/typescript")
 		runSuite(t, "typescript", `pass [1-9]`, "npm", "test")
 	})
 }
