@@ -21,3 +21,8 @@ checker reports P3 violations in 6 of seeds 1-12 (a plan with one region has no 
 Answers are up to a whole budget old instead of about 100 ms. And a session that reads often gains little: each
 answer from a cache lifts its floor above the older entries of that path. figures-0b00a3f/client-performance.md has the
 figures for new sessions.
+
+## Changes of the settings
+
+A tighter budget or a new view definition applies to the entries once `config apply` has succeeded. The client never takes settings from a cache that is behind its own. If a cache has not
+heard from the source for 1 s, it asks up to five others, and keeps the newest settings. It uses no entry while it has not heard from a cache for 2 s.

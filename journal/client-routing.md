@@ -77,3 +77,28 @@ alternating runs on a machine at a load average of 85, so only counts and CPU ti
 
 The owner stays. Across shards a subset costs 30 to 75% more in the caches. Within a shard the two overlap, with caches so small that most requests
 need a fill either way; a subset would store each key five times. Neither was measured on machines with expensive packets.
+
+## Rules of the Go client
+
+`Dial` connects to the caches of its region, if those are at most 16. The client connects to other regions only when it needs them.
+Hedges and retries of reads and commits share a budget of about one for every ten requests, so they cannot multiply an overload.
+
+| when a cache | the client |
+| --- | --- |
+| answers late | also asks the next cache of the shard, and then the nearest other region, unless they report a queue. |
+| refuses or degrades a key | asks up to three others for at most 450 ms, if the refusal code allows it. It stops asking a cache on which such retries keep failing. |
+| reports a standing queue, or is catching up | moves a growing share of its reads to the nearest cache with spare capacity. If there is none, nothing moves. |
+| sheds a read | retries it on a cache with spare capacity. If there is none, it refuses the next three of that path itself. |
+| takes over 1 s more than its lowest latency for nearly all replies, with over 256 reads open | keeps as many open as are answered in 125 ms more, and refuses the excess at once as `overloaded`. |
+| fails or goes silent | moves its reads and commits to the other caches, without using the budget. If the whole region has failed, it spreads its reads evenly over the others. |
+| keeps losing reads to other caches | avoids it for 25 ms, which doubles up to 3.2 s while that recurs. A wait for a session's floor is no loss. |
+| stays over twice as slow as the next one | gradually moves reads to that one. |
+| gets over a quarter of a cache's mean load on one slot | spreads that slot over more caches of the shard. |
+
+With more than eight calls open, the client holds requests briefly. The delay follows the measured cost of sending, and is at most 8 ms. `SendImmediately` turns it off.
+A fixed set of callers that each read again at once is no overload. They are answered more slowly, unless they gather on one cache for over 600 ms, or each read takes 1 s.
+Beyond 32,768 open reads, a client refuses further ones at once as `overloaded`. The limit is then 4,096, until it has refused none for 100 ms. Each path has its own,
+which is higher by 1,024 for every path in use that is shed before it.
+
+Time in which the process itself is stopped or waits for a processor counts toward `ReadTimeout`, but toward no hedge, ejection or timeout of a connection.
+Once its goroutines keep waiting 400 ms for a processor, a client refuses reads beyond 512 open ones for each processor as `overloaded`, until a second after the queue has drained.

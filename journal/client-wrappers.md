@@ -29,3 +29,7 @@ The first two lines are medians of 5 rounds of 300 ms, which spread by 30%, and 
 The protocol has one more option. The packages need caches that know it, so they follow the finalization of an upgrade.
 One key in TypeScript stays above 1.5: its profile is flat, with two clocks read twice, a timer and the floor's six arguments.
 With hiredis the bare library is cheaper, and the ratio higher; that was not measured.
+
+## The figure for a read
+
+A read of ten keys takes 1.4 times the CPU time of the Redis client's `MGET`. `benchmark/read` in each package measures that.

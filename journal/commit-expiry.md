@@ -18,3 +18,12 @@ while a retry committed, and it reached the source after the ID was forgotten. A
 - **A paused member** does not count the pause toward the retention.
 
 Stock clients and the hop from cache to source now use the deadline of commit-path.md.
+
+## How the clients end an attempt
+
+Every attempt expires at that deadline. If the context is canceled or the connection is lost, `Commit` first waits for the attempt's reply or its expiry.
+A cache drops an attempt whose connection has closed when it reads it, or that has waited 2 s in its socket. The sockets of a killed process discard their unsent output,
+unless `DialContext` returns a connection without `SetLinger`.
+
+In Python and TypeScript, a commit is retried under one request ID, and ends after 5 s, plus 1 s for every 64 KiB of the client's commits in flight, up to 15 s. It raises only once its attempts have expired, also for
+`KeyboardInterrupt`, so it cannot overwrite your next commit. After 2.75 s of silence, plus that extension, another cache gets an attempt too. The first commit, and one in every 30 s, takes a further round trip to learn the cache's time.

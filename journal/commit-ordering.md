@@ -59,3 +59,26 @@ segment while the previous one is inserted. A condition reads the store on that 
 `BenchmarkApply` took 5.0 µs for a blind write, 8.3 µs with an ID, and 20.6 µs with an ID and a condition.
 
 Each lane now has its own session; see commit-path.md.
+
+## What a stock client observes
+
+A write takes its position in the commit order within 2 s of reaching the cache's host, or never. Time in the accept queue, in the
+socket and in a stopped process counts, and may be overestimated by 0.4 s. A client whose timeout exceeds 2 s plus the network's
+delay can therefore repeat a write elsewhere.
+
+| event | what keeps the old write from overwriting a later one |
+| --- | --- |
+| 4 KiB of a connection's input have waited 2 s, as in a paused cache | More can have waited behind them in the client. Every later write of the connection gets `UNAVAILABLE`, and the cache then closes it. |
+| The connection ends, as when its cache is killed, and the client at once repeats the write or writes another value | The source drops the old write if a later one has overtaken it, and otherwise orders it first. |
+| The connection ends behind a pipeline that exceeds the cache's socket, or a Redis pipeline that waits for a slow link | The same. The end cannot arrive by itself, so the cache probes the connection with one byte of a reply. A probe does not reveal a half-close, and on a slow or distant link some writes get none, above all conditional ones. Both are known issues. |
+| The network or a proxy holds a write for longer than the client's timeout | A write that follows 2 s of silence and arrives together with the end of its connection gets `UNAVAILABLE`, also after a half-close. The cache cannot tell any other from a new one, so use `EXPIRES` or `IFVERSION`. |
+
+A half-close that has arrived looks like a close. A client that half-closes before its replies therefore gets `UNAVAILABLE` for a write whose key another connection changes while it is in flight,
+or that meets a change of leader. A write counts as in flight from the connection's first unanswered input on, and one whose upload takes over 3 s can be refused without such a change.
+
+A pipeline that exceeds the cache's socket, or waits for a slow link, gets the last 256 bytes of its replies only with the next reply, or after half of the delivery reserve if they hold a result of `FGET` or `FMGET`. If its first unanswered write was overtaken, the cache sends the start of that
+write's success early, and resets the connection if the write then fails. If that write has a condition and was overtaken, a full socket makes it `UNAVAILABLE` instead. HTTP has neither case.
+After a stall of the cache or of its link to the source, from about 250 ms on, the overtaken writes that such a pipeline sent until then can get `UNAVAILABLE`.
+
+A long pipeline of writes is slowed, whatever the source's latency. The host holds about 10,000 small writes of a connection at a time, most of them in its
+socket. They cannot all be ordered within 2 s if the source commits fewer than about 6,000 a second for that connection, and some then get `UNAVAILABLE`.

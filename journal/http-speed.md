@@ -56,3 +56,19 @@ A GET costs 1.38 times Valkey's, and 71% of it is in the kernel. [hit-path.md](h
 | --- | --- | --- |
 | Connections share the memory of the parsed request and the reply's headers. The timed build also cached the counter of keys, which is about 0.5% of the profile. | 3% on 64 connections, 11% on 3,000 | The sharing is kept. |
 | `delivery.Conn.Receive` in a coroutine omits the read that returns `EAGAIN`. That read costs a server in C 4%. | 2% | Not kept. It takes a second stack, and would have to end before every wait. |
+
+## Headers for shared caches
+
+| header | value |
+| --- | --- |
+| `Freshpath-Status` | `fresh` or `degraded` |
+| `Freshpath-Version` | the version |
+| `ETag` | `"version-hash"`, with a hash of the cluster ID, so that it matches nothing in another cluster. Absent keys and view rows have none. |
+| `Freshpath-As-Of` | the as-of, for the session's next `after` |
+| `Freshpath-Age-Ms`, `Age` | the age, rounded up to milliseconds and to seconds |
+| `Freshpath-Ttl-Ms` | the remaining budget |
+| `Cache-Control` | `max-age=0, s-maxage=N, must-revalidate, stale-while-revalidate=0, stale-if-error=0`, or `no-store` when degraded, on a secured cluster, or when N would be below 1 |
+
+N is the remaining budget less the delivery reserve and one second, so one shared HTTP cache in front cannot
+break the budget, even if it ignores `Age`. nginx and Varnish are tested with their default settings. `If-None-Match` gets a 304 only while N is at least 1, because nginx
+renews its stored reply after a 304 that has no lifetime.

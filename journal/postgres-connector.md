@@ -169,3 +169,24 @@ Not yet tested: the kernel's congestion control was BBR, which paces packets wit
 With one row per transaction, a heartbeat is acknowledged after 8 ms but published after 30 ms, with the connector at 0.4 cores
 and its WAL sender at 0.5. The likely cause is the DDL check: a heartbeat waits until the slowest of about 170 earlier commits is
 visible, and their p99 is 26 ms. With asynchronous writers it is published after 5 ms. These runs preceded the polling.
+
+## Rules after a new connection
+
+Nothing on a server shows that it was restored: only a connector that published a lost commit knows of it. So after each new connection, a connector
+publishes and confirms nothing until one of these holds:
+
+1. Another connector has stayed connected. This takes one heartbeat.
+2. Every source node reports its last published commit, and the stream repeats each. A connector keeps that commit in `/dev/shm`, so it cannot report after a reboot or in a new container.
+3. A snapshot has replaced every index.
+
+A snapshot starts at a *ceiling* above every index of a lost branch. The ceiling is 2^40 above the index, and grows with the wall clock during an outage. Indexes stay below 2^53,
+where JSON numbers are exact, for at least 400 days, and for about 8,000 snapshots, less 20 for each day of outage or of a backup's age before one.
+Each snapshot also has a random lineage. A node with another one causes a further snapshot within 10 s of a load, and later
+a refusal of the server until it is accepted.
+
+- One rollback is assumed not to happen: a memory snapshot that is both taken and restored within 7 s, while one
+  connector exchanges no packet with the server, and every connector that published in those seconds then becomes
+  unreachable. That connector receives the same bytes as if nothing had been rolled back.
+- If the connectors that published a lost branch are unreachable, the ceiling relies on the wall clock: the later of the
+  server's and the loading connector's must not be behind that of the lost branch by more than an hour, or at all within
+  an hour of a load. A connector's clock counts for at most 7 days beyond the server's. Otherwise a node with the lost rows can satisfy a new floor until it reaches a connector. Budgets still hold.

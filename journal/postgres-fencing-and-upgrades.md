@@ -33,3 +33,19 @@ The outside script's set-up follows the new procedure. The regression script in 
 -    old_server.run_sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
 +    old_server.run_sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots; DROP PUBLICATION freshpath")
 ```
+
+## When a server is refused
+
+Connectors also probe each standby of the URL for a promotion every 20 ms, and dial each address anew every
+second. Ages omit a commit of a second primary that waits for no majority, until a probe has shown that server. A refusal outlasts a restart, and a change of the URL.
+
+| a server is refused | until |
+| --- | --- |
+| if another has been seen on a later timeline, also one that is unreachable since | that host is a standby of this one again at the same address, or this one is accepted |
+| without a quorum, if another has been a primary on the same timeline | the same |
+| without a quorum, if its predecessor still runs as a primary, and no connector has followed it yet | 1.5 s after the predecessor has stopped |
+| if its address has moved to a primary that is no promoted standby, such as a restored dump | it restarts or is accepted, or that primary, at another address of the name, is a standby again |
+| if no address reaches it any longer, and one reaches a primary with an earlier timeline | an address returns, or that primary is accepted |
+| if a node has commits of another history | the server is accepted, which causes a snapshot |
+| if a connector with another URL has moved to such a server | this connector follows, or that one returns |
+| if its `synchronous_standby_names` was cleared after connectors had published under it, without `external_fencing` | the setting is back, or the server is accepted |

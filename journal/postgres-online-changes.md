@@ -111,3 +111,41 @@ A later load is slower, because it reads and compacts the two versions that each
 
 `TestRandomStatementsMatchSQL` now also compares the outdated rows at each commit with those of the last valid index, and passed 40 seeds. A quarter of them have a limit of
 48 KiB, and a quarter the earlier cluster version. Seven faults were inserted one at a time, and the tests found six. The seventh needed a domain over `integer` instead of `text`.
+
+## The result of each event
+
+| event | result |
+| --- | --- |
+| unchanged TOAST values, key updates, `TRUNCATE` | Applied in their transaction. |
+| a transaction up to `max_transaction_size` | It is received and converted while it runs. Later commits follow it. |
+| a larger one | Its changes of that table are staged, and other tables do not wait for them. The table is reloaded instead if the transaction has a `TRUNCATE`, an unchanged TOAST value or, past 544 MiB, a rollback to a savepoint, if the table is loading already, or if no connector that decoded it still runs. |
+| DDL that alters no value: defaults, statistics, grants, constraints, indexes, a wider `varchar` or `text`, `ADD VALUE`, `VACUUM FULL`, an empty new partition, columns outside `columns` | Nothing. |
+| `ADD COLUMN` without a rewrite, with `columns` omitted | Every row has the column at once, and nothing is loaded. A view that copies whole rows is rebuilt, and ages meanwhile. |
+| a partition that is dropped or detached | Its keys are deleted in one transaction, which is staged above `max_transaction_size`. |
+| a mapped column that is dropped, renamed or rewritten; a renamed enum label; a replaced table, also through `search_path` | The table is reloaded. |
+| a partition that has rows when a connector first sees it | The table is outdated while only that partition is loaded. It is reloaded instead if it is loading already. |
+| a partition that is truncated or rewritten | The table is reloaded. |
+| other `columns` or another `value` in a mapping | The new mapping is loaded beside the earlier one, which stays current until the new one takes over at one index. A view that does not fit the earlier one is refused until then. During that load, a staged transaction ages the table, and a further mapping, a new partition or DDL that alters a value refuses it. |
+| a new mapping, or one with another `from` or `key` | The table and its views are refused with `row_failed` until it is loaded. So map a new table before the change that joins it in a served view. |
+| a table breaks a rule, leaves the publication, or loses a column that the mapping names | The table is blocked until the schema or the configuration is repaired, and is then reloaded. |
+| a column that a view names is dropped, or gets another type or collation | The view and those above it are refused from that commit on, and rebuilt with the new types. One that no longer compiles stays blocked, until the schema or the view is repaired. Other columns affect no view. |
+| a value above 4 MiB, a key above 4 KiB, or a JSON field that is not valid text | That key, and the view rows that depend on it, are refused until the row is repaired. |
+
+| a read of an outdated table | result |
+| --- | --- |
+| with a later floor, also one from another table of the path | It waits until the table is 1 s old, which covers DDL without a reload, and is then refused with `floor_not_reached`. |
+| of a view's row whose other tables have changed it since | `row_failed` |
+| of a view, once its builders and the cache have restarted | It has no age, and is refused. |
+
+For a reload, one connector reads the table on up to four connections, in short statements beside the stream, and sends the rows that differ through
+the WAL. It waits only for open transactions that have written to that table, and gives way to DDL after 100 ms. If its host fails, another connector takes over within about 20 s. Caches keep their entries, and
+unchanged rows keep their versions. A staged row takes up to twice its space, until a second pass has removed the previous value, at 4 MiB/s.
+
+- After DDL on a mapped table, all tables age while a connector inspects it: about eight round trips, and 0.4 s with 4,000 partitions. An inspection must end within 3 s.
+  A table whose description exceeds 3.5 MiB, at 83 bytes for each partition, is blocked.
+- Some DDL that alters no value leaves the same traces as DDL that does, and so ages its table for a reload: a change of a mapped column's properties together with a rewrite
+  of the table, and row changes under an identity that is wider than the key while its unique index is replaced. So does a new enum label if the connector cannot exclude an earlier name:
+  its role may not call `currtid2`, or `pg_enum` has over 512 pages that are not full. `VACUUM FULL pg_enum` fills them. All tables age by about 1 ms for each such page after an `ADD VALUE`.
+  A load starts again if it meets a label that was added meanwhile.
+
+- If a `from` has no schema, the `RESET` of the last `search_path` of the role and the database makes all connectors reconnect at once, as after a restart of the database.

@@ -19,3 +19,10 @@ Two things are trusted, as in any query: the owner of a table's schema, who can 
 
 A cluster with one million rows was ready in 3.9, 4.8 and 4.3 s, against 3.8, 4.4 and 3.4 s with cd0fa5f (alternating, four cores of a busy machine).
 Each statement of any load takes two more round trips. A new owner needs the SQL of `check` before its table can be loaded.
+
+## The resulting rule
+
+PostgreSQL runs the functions in a table's indexes as the role that reads it. Unless its owner is a superuser or the connector's role, a load therefore reads
+a table as its owner, through a function that `check` prints. A load after a change to a new owner waits for that SQL. Under `FORCE ROW LEVEL SECURITY`, a role with
+only `SELECT` and `BYPASSRLS` takes the owner's place. `check` adds the `USAGE` and `EXECUTE` that key operators and index functions need.
+As in any query, the owner of a table's schema is trusted not to substitute another table.

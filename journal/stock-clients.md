@@ -62,3 +62,25 @@ connection when the same address appears as a replica. Another spelling of the h
 go-redis repeats a command after `LOADING`, `READONLY`, `CLUSTERDOWN`, `TRYAGAIN`, `MASTERDOWN`, `NOREPLICAS` and `ERR max number of clients`; rueidis
 after `LOADING`, `CLUSTERDOWN` and `TRYAGAIN`; redis-py treats `NOAUTH`, `LOADING` and the client limit as connection errors; all follow `MOVED` and `ASK`.
 Only `NOAUTH` could follow a committed write of a valid credential, so that case is now `NOPERM`.
+
+## Rules of the slot map
+
+`CLUSTER SLOTS` and `CLUSTER SHARDS` list each range's owner as its master, and the other caches of the shard as replicas. A client that reads from
+replicas thus spreads a hot store over the shard. node-redis gets a replica's port with a leading zero, because it cannot use one address in both roles.
+
+| event | the other caches | a client with default options |
+| --- | --- | --- |
+| A cache is killed | omit it at once, with or without the source, and divide its range | go-redis, rueidis and redis-py recover within 2 s, and node-redis after about 6 s |
+| A cache is paused or cut off, or its host fails | do the same within 3 s | leaves when it next fetches the slots, which go-redis does every 60 s |
+| A cache is past its tightest budget for 1.5 s, and another of its shard is not | omit it within a further second | node-redis leaves at once, and the others when they next fetch the slots |
+| A cache is drained or removed, or stops with `node --shutdown-delay` | omit it at once | leaves before the cache is stopped, or repeats the request elsewhere |
+
+A cache that loses its slots pushes `SMIGRATED` to clients that have sent `CLIENT MAINT_NOTIFICATIONS ON`, as node-redis does.
+A drained, removed or stopping cache also answers one connection of go-redis with `-READONLY`, and one read of rueidis with `-LOADING`, without running the command. With their default
+retries, both repeat the command and fetch the slots.
+
+go-redis follows no hint in a pipeline, and leaves within 60 s by itself. `topology drain` and `topology remove` therefore wait up to 65 s until neither library
+has used the cache for 2 s (`has_redis_clients` in `/v1/status`), and otherwise say that it is still in use. Two clients never leave by themselves, and can lose a command when the cache
+stops: rueidis if it only writes, and node-redis with `useReplicas`.
+
+A cache that has no recent watermark and hears at most half of its region assumes that it is the one cut off. It omits only caches that refuse its connections.

@@ -117,3 +117,35 @@ These scripts needed `members`, and no other change.
 +    members: {row: {optional name: any}}
 +    members: {row: {optional name: any}}
 ```
+
+## The rules in full
+
+| type | SQL types | rules |
+| --- | --- | --- |
+| `number` | integers, `numeric`, `real`, `double precision` | Compared by every digit that PostgreSQL prints. `NaN` and the infinities are ordered as in SQL, and fail arithmetic. |
+| `text` | `text`, `varchar`, `char(n)` | Trailing spaces are ignored in `char(n)`, and in a `varchar` or a literal beside it. A `char(n)` cannot join a `varchar` key: give both one type, or apply `string()` to find only the key without them. |
+| `boolean`, `uuid`, `time`, `timetz` | the same | As in SQL. |
+| `date`, `timestamp`, `timestamptz` | the same | As in SQL with the time zone UTC. Ordering one beside a JSON value that does not parse fails the row. |
+| `any` | `json`, `jsonb`, `hstore` | Any JSON value, whose type is checked for each row. In `min`, `max` and `by`, numbers are below strings. As a part of a view's key it becomes text. |
+| arrays | arrays | Elements have their type. `in` searches every dimension; an index or a predicate takes the first. |
+| | enums | Text without an order. A literal beside it must be a label, and the view is refused while it is none. `string(x)` compares with any text. |
+| | `citext`, nondeterministic collations | Cannot be compared or grouped, though `citext` can be searched for a date or a numeric key part. Apply `lower()` to `citext`, or `string()` to either. |
+| | `bytea`, `inet`, `cidr`, `macaddr`, `money`, bit strings, ranges other than `numrange` | Equality and joins within the type, and groups. |
+| | any other, such as `interval` | Copies and tests for null. |
+
+Both sides of a comparison need one type. A string literal takes the type of the column beside it, as in
+`row.placed_at >= '2027-01-09 18:00+01'`. Branches of `??` or `?:` with different types can be output, but not compared.
+
+An operation on text takes any value that is stored as a string, so `row.placed_at[:10]` is the day. `string(x)` gives that
+text for a comparison, and `float(x)` parses a number. `string()` keeps null, and gives compact JSON for an array or an object.
+
+A join renders each value as the joined table does, so `tax:<row.rate>` finds `tax:19.00` for 19. The value needs the type of
+that part, unless one of the two is text or `any`. A part with several spellings cannot be joined or grouped: a floating-point
+number, or a `numeric` without a scale. A view with `<float(rate)>` in its key gives it one.
+
+A key part that reaches the output unchanged keeps its text: `select: store` gives the string `"7"`, and `float(store)` the number.
+In `key`, any other string is as it is, a boolean is `true` or `false`, and a number has its shortest form without an exponent.
+A `char(n)` keeps its padding, unless it equals a literal of the placeholder: the group of `<row.country ?? 'XX'>` is `XX`.
+
+`keyText(x)` is the text of a key part with its escapes, as in `'price:{' + keyText(store) + '}'`. A join copies
+`<keyText(x)>` into its key as it is.

@@ -33,3 +33,26 @@ no single cause: the whole expression machine is 6% of the time. The parts were 
 
 **Cards.** Two input keys and the row take 140 ns without allocation. Validating the JSON was expected to dominate, but skipping it
 gave 133 ns, on 88 bytes of input (one run each).
+
+## The outcome of each failure
+
+| reason | cause | outcome |
+| --- | --- | --- |
+| `expression` | An operator or a function failed, a result has the wrong type, or a member contradicts its declaration. | The output row is refused. |
+| `row_size` | The output row is too large. | It is refused until it shrinks. |
+| `input` | An input has failed: a row of another view, or a PostgreSQL row that cannot be converted or lacks a column that the view reads. | The output row is refused. If its key needs a value that is not available, every key that it could be is refused: for an unreadable order, all of `sku_sales` and `best_sellers` in that store. |
+| `key` | A placeholder fails or is an object or an array, or the output key is too long. Also, for a view above that needs the parts, a key in which their end is not certain, as `a:b` with the text `c`. | For a joined key, the output row is refused. For the output key, every key that starts with the text before that placeholder is refused, and the views above as for `input`. |
+| `duplicate_key` | Two rows of a projection give different values for one output key, or two groups have one key, as `a:b` with `c` and `a` with `b:c` do. | The output row is refused. |
+
+`freshpath_view_failed_rows` counts the present failures. A null placeholder is no failure, though it counts as a `key` error. A cause can quote the
+view's inputs, so it appears only in the refusal and in the builder's log.
+
+| subject | rule |
+| --- | --- |
+| Names | `row`, the key parts and the joins. `row_version` and `NAME_version` are the versions of base rows, 0 if absent. |
+| Rows | A value that is not JSON is a string. An index out of range is `null` (or `nil`). Of two members with one name, the last counts. |
+| Null | It equals only null. A member or a slice of it is null, and `in`, `contains`, `startsWith`, `endsWith` and `matches` are false for it. It is an error in arithmetic, in `<`, `<=`, `>` and `>=`, and as a condition, so write `(row.quantity ?? 0) > 0`. |
+| Strings | `len`, indexes, slices, `first`, `last`, `indexOf` and `lastIndexOf` count code points. `lower` and `upper` follow Unicode, whatever the collation. Bytes that are not UTF-8 are kept, also in the output. An escape of half a surrogate pair can only be copied. |
+| Numbers | Exact: `0.30 / 0.100` is 3, and integers do not overflow. A result without a finite expansion, such as `2 / 3`, is rounded to 18 fraction digits when it is output. `round(x, digits)` rounds halves away from zero. Only a power with a fractional exponent has the precision of a double. |
+| Functions | `abs all any ceil count filter find findIndex first float floor hasPrefix hasSuffix indexOf int keyText last lastIndexOf len lower map max min none one round split string sum trim trimPrefix trimSuffix type upper` |
+| Limits | 4 KiB and 500 nodes of source. No nested predicates, `let` or method calls. A field that an operator reads has at most 64 KiB and 1,000 elements, a range or a `split` 10,000 elements, and a numerator or a denominator 8,192 bits (`0.99 ** 1200`). A row gets 64 million steps for its joins and `where`, and as many for its key and value. Reading an element or 16 bytes of a string is 1 step, and creating one is 8. |

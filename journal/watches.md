@@ -46,3 +46,27 @@ for its three allocations, and collections halve its rate for each core.
 
 Not tried: one goroutine that writes the idle watermarks of all connections, which would save a timer and a switch for each; pushing a replica's updates, which
 would halve its packets; and resuming a replica without a reload.
+
+## Resets and replicas
+
+| when | the watcher gets |
+| --- | --- |
+| over 1,024 changes or 256 KiB wait for it, or in Go a state has waited 100 ms | the last change of each key, under one watermark |
+| it resumes, or over 8 MiB wait for it | a reset and the current rows |
+| its cache's stream has a gap, a shard splits, or a table's status or a watched view's configuration changes | the same |
+
+Each client turns a reset into the changes since its last state.
+
+- Rows are updated every 200 ms, or 400 ms from a budget of 4 s, or 800 ms from 8 s. A session reads from the caches for up to that long after its own write.
+
+- A move to another cache loads the rows again.
+- The process's clock must keep running, as for the local cache. After a hypervisor has frozen it, reads lack that time until the second update.
+
+| | `Replicate` | `LocalCacheBytes` |
+| --- | --- | --- |
+| suits | stores that a process reads often, in busy sessions | single hot keys of any number of stores, on long budgets |
+| hits | every key, absence and range of its prefixes | repeated keys, unless the session has seen something newer |
+| age | 0.1 to 1 s | up to the budget |
+| cost without reads | the stream | none |
+
+A cache follows the stream of another shard while it has a watch of that shard, which costs its gateway one more subscriber.

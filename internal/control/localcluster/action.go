@@ -31,7 +31,7 @@ var ErrFaultsDisabled = errors.New("fault injection is off; start the cluster wi
 // ActionKind names a fault action.
 type ActionKind string
 
-// The fault actions. docs/start/getting-started.md describes them.
+// The fault actions. `freshpath fault --help` describes them.
 const (
 	ActionKill      ActionKind = "kill"
 	ActionPause     ActionKind = "pause"
