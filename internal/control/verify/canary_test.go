@@ -18,17 +18,23 @@ import (
 
 func TestOldCanaryIsAViolationOnlyUnderTheSameConfiguration(t *testing.T) {
 	for _, tested := range []struct {
-		sequence, configVersion int
-		expected                Counts
+		sequence, savedVersion, adoptedVersion int
+		expected                               Counts
 	}{
-		{2, 7, Counts{CheckedCount: 1}},
-		{1, 7, Counts{CheckedCount: 1, ViolationCount: 1}},
-		{1, 8, Counts{UndecidedCount: 1}},
+		{2, 7, 7, Counts{CheckedCount: 1}},
+		{1, 7, 7, Counts{CheckedCount: 1, ViolationCount: 1}},
+		{1, 8, 8, Counts{UndecidedCount: 1}},
+		{1, 7, 8, Counts{UndecidedCount: 1}},
 	} {
-		// The reply is both a status document and the result of a read.
-		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/settings" {
+				_, _ = fmt.Fprintf(response, `{"format_version": 2, "config_version": %d,
+					"topology": {"version": 1, "nodes": [{"name": "cache"}]}}`, tested.adoptedVersion)
+				return
+			}
+			// The reply is both a status document and the result of a read.
 			_ = json.NewEncoder(response).Encode(map[string]any{
-				"config_version": tested.configVersion,
+				"config_version": tested.savedVersion,
 				"results": []any{map[string]any{
 					"status": "fresh", "found": true, "value": fmt.Append(nil, tested.sequence), "age_ms": 10,
 				}},

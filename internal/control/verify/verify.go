@@ -178,11 +178,17 @@ func (a *audit) checkConfig(ctx context.Context, cache *cacheNode) error {
 	return err
 }
 
+// isConfigUnchanged also reads the settings, because a status shows a new version only once the cache has saved it.
+func (a *audit) isConfigUnchanged(ctx context.Context, cache *cacheNode) bool {
+	document, err := node.FetchSettings(ctx, cache.HTTPAddress)
+	return a.checkConfig(ctx, cache) == nil && err == nil && document.ConfigVersion == a.document.ConfigVersion
+}
+
 // confirmViolations reports violations if cache has had the configuration of a both before and after its answer.
 func (a *audit) confirmViolations(
 	ctx context.Context, table *config.Table, cache *cacheNode, violations []*Violation,
 ) bool {
-	if len(violations) > 0 && a.checkConfig(context.WithoutCancel(ctx), cache) != nil {
+	if len(violations) > 0 && !a.isConfigUnchanged(context.WithoutCancel(ctx), cache) {
 		return false
 	}
 	for _, violation := range violations {
