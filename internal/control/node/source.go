@@ -23,7 +23,8 @@ func (n *node) newSource() (*source.Source, error) {
 func (n *node) openSource() (*source.Source, error) {
 	stored := n.env.Config.Load().Postgres
 	if stored == nil && (n.options.PostgresURL != "" || n.options.Config.Postgres != nil) {
-		return nil, errors.New("the node has a PostgreSQL URL or mapping, but the cluster's configuration has no postgres section")
+		return nil, errors.New("the node has a PostgreSQL URL (--postgres or FRESHPATH_POSTGRES_URL) or mapping, " +
+			"but the cluster's configuration has no postgres section")
 	} else if stored == nil {
 		return source.New(n.env)
 	}
