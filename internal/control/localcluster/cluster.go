@@ -68,7 +68,7 @@ type Options struct {
 	ReadyTimeout    time.Duration
 	// Executable is the freshpath binary. The default is the running one.
 	Executable string
-	// Logger receives the exits of nodes and the faults. The default discards them.
+	// Logger receives the exits of nodes, the faults and the cause of a slow start. The default discards them.
 	Logger *slog.Logger
 }
 

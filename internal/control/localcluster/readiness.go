@@ -28,6 +28,8 @@ const (
 	readinessPollInterval = 50 * time.Millisecond
 	maxConcurrentProbes   = 32
 	maxProbeKeyCount      = 1 << 16
+	// firstWaitLogDelay is how long a check fails before its cause is logged. Each later log doubles the delay.
+	firstWaitLogDelay = 5 * time.Second
 	// minProbedBudget excludes the budgets that a healthy but busy machine can miss for good.
 	minProbedBudget = 500 * time.Millisecond
 )
@@ -104,6 +106,7 @@ func (c *Cluster) IsRestoring() bool { return c.directory.config.Restore.IsRunni
 // retryCheck repeats check until it passes, it fails for good, a node exits, or ctx ends.
 func (c *Cluster) retryCheck(ctx context.Context, check func(context.Context) error) error {
 	var lastFailure error
+	firstAttemptAt, logDelay := time.Now(), firstWaitLogDelay
 	for {
 		for _, member := range c.placement.Nodes {
 			if running := c.processes[member.Name]; running != nil && running.hasExited() {
@@ -117,6 +120,10 @@ func (c *Cluster) retryCheck(ctx context.Context, check func(context.Context) er
 		}
 		if ctx.Err() == nil || lastFailure == nil {
 			lastFailure = err
+		}
+		if waited := time.Since(firstAttemptAt); waited >= logDelay {
+			c.options.Logger.Info("the cluster is not ready yet", "cause", lastFailure)
+			logDelay = 2 * waited
 		}
 		if !watch.Sleep(ctx, max(readinessPollInterval, min(time.Second, time.Since(startedAt)))) {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), lastFailure)

@@ -1,12 +1,17 @@
 package localcluster
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -53,4 +58,18 @@ func TestProbeUsesKeyTypesRecordedAfterTheSettingsCheck(t *testing.T) {
 	cluster := &Cluster{directory: &clusterDirectory{config: untyped}}
 	faults := &tableFaults{config: untyped, logger: slog.New(slog.DiscardHandler)}
 	require.NoError(t, cluster.probeCache(t.Context(), cache, faults))
+}
+
+func TestSlowStartLogsItsCause(t *testing.T) {
+	for waited, expectedLineCount := range map[time.Duration]int{4 * time.Second: 0, 6 * time.Second: 1, time.Minute: 4} {
+		synctest.Test(t, func(t *testing.T) {
+			var log strings.Builder
+			cluster := &Cluster{placement: &topology.Map{}}
+			cluster.options.Logger = slog.New(slog.NewTextHandler(&log, nil))
+			ctx, cancel := context.WithTimeout(t.Context(), waited)
+			defer cancel()
+			require.Error(t, cluster.retryCheck(ctx, func(context.Context) error { return errors.New("wal_level") }))
+			require.Equal(t, expectedLineCount, strings.Count(log.String(), "cause=wal_level"), waited)
+		})
+	}
 }
