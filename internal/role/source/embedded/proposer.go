@@ -84,23 +84,21 @@ func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(write.Reply))
 	return true
 }
 
-// pauseProposals returns after about the grouping delay, as a whole fraction of quorumLatency. An earlier entry then
-// commits at about that time, and ends the pause, so that one wakeup and one message serve both entries
-// (journal/wakeups.md). So does a full entry, because a longer pause would turn a feed into bursts. It reports whether
-// either did, which is followsCommit of the next call.
-func (q *proposalQueue) pauseProposals(timer *watch.Timer, quorumLatency time.Duration, followsCommit bool) bool {
-	delay := write.ComputeGroupingDelay(quorumLatency)
-	if delay == 0 {
+// pauseProposals returns after about the entry interval of latencies. An earlier entry commits at about that time,
+// and ends the pause, so that one wakeup and one message serve both entries (journal/wakeups.md). So does a full entry,
+// because a longer pause would turn a feed into bursts. It reports whether either did, which is followsCommit of the
+// next call.
+func (q *proposalQueue) pauseProposals(timer *watch.Timer, latencies *latencyEstimator, followsCommit bool) bool {
+	interval, entryCount := latencies.computeEntryInterval()
+	if interval == 0 {
 		return false
 	}
-	entryCount := 1 + quorumLatency/(delay+delay/8)
-	interval := quorumLatency / entryCount
 	q.setMinPauseEnd(time.Now().Add(interval * 13 / 16))
 	defer q.setMinPauseEnd(time.Time{})
 	// The margins of one round trip cover the followers' syncs. A commit must not tie with the timer that preceded it.
 	margin := interval / 4
 	if !followsCommit {
-		margin /= entryCount
+		margin /= time.Duration(entryCount)
 	}
 	timer.Reset(interval + margin)
 	defer timer.Stop()
@@ -199,7 +197,7 @@ func (d *Database) proposeEntries(ctx context.Context) error {
 		for d.proposeEntry(proposalID, leadership.Term) {
 			proposalID++
 		}
-		followsCommit = d.proposals.pauseProposals(timer, time.Duration(d.latencies.quorumLatency.Load()), followsCommit)
+		followsCommit = d.proposals.pauseProposals(timer, &d.latencies, followsCommit)
 	}
 	return nil
 }
