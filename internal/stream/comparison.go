@@ -81,6 +81,15 @@ func (s *selector) avoidMembers() {
 	}
 }
 
+// getDisplacementEnd returns until when a bypass stream would avoid its upstream if the replicas were current. It is
+// zero unless that is a member of the node's region, because a demand to another costs a distant round trip.
+func (s *selector) getDisplacementEnd() time.Time {
+	if s.current.Node.Role != topology.RoleSource || !usesBypass(s.self.Role) || !s.isLocal(s.current) {
+		return time.Time{}
+	}
+	return s.current.avoidedUntil
+}
+
 // checkProbation extends the avoidance of a candidate whose reply was slow.
 func (s *selector) checkProbation(o *observation, latency time.Duration) {
 	if o.isOnProbation && s.isHealthy() && !s.isAvoided(o) && latency > s.current.minLatency+probationMargin {

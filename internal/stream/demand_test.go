@@ -1,6 +1,7 @@
 package stream_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"testing"
@@ -56,34 +57,83 @@ func TestOnlyChangesAreSentAtOnce(t *testing.T) {
 	})
 }
 
-func TestLocalBypassStreamSendsChangesOnDemand(t *testing.T) {
-	for name, expectedCount := range map[string]int{"local": 10, "distant": 50, "alone": 50} {
+// startBypassStream starts a cache at pace that prefers the source, as a member in memberRegion, to a replica.
+func startBypassStream(t *testing.T, pace freshness.Pace, memberRegion string) (c *tree, replica, cache *relay) {
+	c = startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+	c.source.publisher.BypassLimiter = slowLimiter{1_900_000}
+	replica, cache = c.startRelay("replica", c.source), c.newRelay("cache", 0)
+	cache.env.Self.Role = topology.RoleCache
+	cache.tracker.RequestPace(pace, cache.env.Clock.Now(), time.Hour)
+	member := c.source.env.Self
+	member.Role, member.Region = topology.RoleSource, cmp.Or(memberRegion, member.Region)
+	cache.follower = c.newFollower(cache, stream.ResetToPosition)
+	cache.follower.Request.NeedsEveryTick = true
+	cache.follower.ListCandidates = func() []stream.Candidate {
+		return stream.NewCandidates([]topology.Node{member, replica.env.Self})
+	}
+	testenv.Serve(t, cache.env, cache.follower.Run)
+	time.Sleep(time.Second)
+	return c, replica, cache
+}
+
+func TestHealthyBypassStreamGetsEachChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _, cache := startBypassStream(t, freshness.PaceRead, "")
+		for i := range 10 {
+			other := c.newRelay(fmt.Sprint("other", i), 0)
+			testenv.Serve(t, other.env, c.newFollower(other, stream.ResetToPosition, c.source).Run)
+		}
+		time.Sleep(time.Second)
+		require.InDelta(t, 50, cache.countAdvances(), 1)
+	})
+}
+
+func TestDisplacedBypassStreamGetsChangesOnDemand(t *testing.T) {
+	for name, test := range map[string]struct {
+		pace          freshness.Pace
+		memberRegion  string
+		expectedCount int
+	}{
+		"local": {freshness.PaceRead, "", 10}, "distant": {freshness.PaceRead, "distant", 50},
+		"watched": {freshness.PaceWatch, "", 50}, "tight": {freshness.PaceTight, "", 50},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
-			c.source.publisher.BypassLimiter = slowLimiter{1 << 30}
-			if name == "distant" {
-				c.source.publisher.Region = name
-			}
-			for i := 0; i < 9 && name != "alone"; i++ {
-				other := c.newRelay(fmt.Sprint("other", i), 0)
-				testenv.Serve(t, other.env, c.newFollower(other, stream.ResetToPosition, c.source).Run)
-			}
-			r := c.newRelay("cache", 0)
-			r.env.Self.Role = topology.RoleCache
-			r.tracker.RequestPace(freshness.PaceRead, r.env.Clock.Now(), time.Hour)
-			follower := c.newFollower(r, stream.ResetToPosition, c.source)
-			follower.Request.NeedsEveryTick = true
-			testenv.Serve(t, r.env, follower.Run)
+			c, replica, cache := startBypassStream(t, test.pace, test.memberRegion)
+			c.valueBytes.Store(40_000)
 			time.Sleep(time.Second)
-			require.InDelta(t, expectedCount, r.countAdvances(), 1, name)
+			require.Equal(t, "replica", cache.follower.GetUpstream().Name, name)
+			c.valueBytes.Store(0)
+			replica.env.InjectedLag.Store(time.Hour)
+			time.Sleep(2 * time.Second)
+			require.Equal(t, "source", cache.follower.GetUpstream().Name, name)
+			require.InDelta(t, test.expectedCount, cache.countAdvances(), 1, name)
 			for range 10 {
 				time.Sleep(33 * time.Millisecond)
 				ctx, cancel := context.WithTimeout(t.Context(), 15*time.Millisecond)
-				require.True(t, r.tracker.WaitForPosition(ctx, c.source.tracker.Load().Position), name)
+				require.True(t, cache.tracker.WaitForPosition(ctx, c.source.tracker.Load().Position), name)
 				cancel()
 			}
+			time.Sleep(time.Minute)
+			require.InDelta(t, 50, cache.countAdvances(), 1, "%s: the avoidance has ended", name)
 		})
 	}
+}
+
+func TestLaggingHeadGetsChangesWithWatermarks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		head := c.newRelay("head", 0)
+		head.env.Self.IsHead = true
+		follower := c.newFollower(head, stream.ResetToPosition, c.source)
+		follower.Request.NeedsEveryTick = true
+		testenv.Serve(t, head.env, follower.Run)
+		head.env.InjectedLag.Store(2 * time.Second)
+		time.Sleep(5 * time.Second)
+		require.InDelta(t, 10, head.countAdvances(), 1)
+		head.env.InjectedLag.Store(0)
+		time.Sleep(400 * time.Millisecond)
+		require.InDelta(t, 50, head.countAdvances(), 1)
+	})
 }
 
 func TestDemandPassesThroughEveryHop(t *testing.T) {
@@ -159,6 +209,9 @@ func TestPaceFollowsTheReadersThroughEveryHop(t *testing.T) {
 		leaf.tracker.RequestPace(freshness.PaceRead, leaf.env.Clock.Now(), 3*time.Second)
 		time.Sleep(20 * time.Millisecond)
 		requirePace(freshness.PaceRead, 50, 130*time.Millisecond)
+		leaf.tracker.RequestPace(freshness.PaceWatch, leaf.env.Clock.Now(), 3*time.Second)
+		time.Sleep(time.Millisecond)
+		requirePace(freshness.PaceWatch, 50, 130*time.Millisecond)
 		leaf.tracker.RequestPace(freshness.PaceTight, leaf.env.Clock.Now(), 3*time.Second)
 		time.Sleep(20 * time.Millisecond)
 		requirePace(freshness.PaceTight, 50, 70*time.Millisecond)

@@ -19,11 +19,17 @@ const (
 	maxAgeRise = 25 * time.Millisecond
 )
 
-// selectPace returns the pace that the readers and the subscribers of this node need.
+// selectPace returns the pace that the readers and the subscribers of this node need. A lag of the replicas must not
+// add to the load of the source, so the streams that it displaces, and a head that cannot apply its changes in time,
+// take them with the watermarks or on demand (journal/wakeups.md).
 func (s *subscription) selectPace(now clock.Time) freshness.Pace {
 	pace := s.Tracker.GetPace(now)
 	if needed := freshness.SelectPace(s.budget); s.isRelay || needed == freshness.PaceTight {
-		return max(pace, needed)
+		pace = max(pace, needed)
+	}
+	if pace == freshness.PaceRead && time.Now().Before(s.displacedUntil) ||
+		pace < freshness.PaceTight && s.host.Self.IsHead && s.queue.measureWait() > ComputeLagThreshold(s.budget) {
+		return freshness.PaceIdle
 	}
 	return pace
 }

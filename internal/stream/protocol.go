@@ -3,6 +3,7 @@ package stream
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -109,16 +110,23 @@ type probe struct {
 	pace          freshness.Pace
 }
 
-// tagPaceReduction carries how far probe.pace is below freshness.PaceTight, which a subscriber without it expects.
-const tagPaceReduction codec.Tag = 1
+// The tags of a probe.
+const (
+	// tagPaceReduction carries the index of probe.pace in reducedPaces. A subscriber without it expects the first.
+	tagPaceReduction codec.Tag = iota + 1
+	tagBulkPause
+	// tagWatched raises freshness.PaceRead to freshness.PaceWatch.
+	tagWatched
+)
 
-// tagBulkPause carries probe.bulkPause.
-const tagBulkPause codec.Tag = 2
+var reducedPaces = []freshness.Pace{freshness.PaceTight, freshness.PaceRead, freshness.PaceIdle}
 
 func (p *probe) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, p.sentAt), p.writeDelay)
 	buffer = codec.AppendUintField(codec.AppendUint(buffer, p.demandedIndex), tagBulkPause, p.bulkPause)
-	return codec.EndFields(codec.AppendUintField(buffer, tagPaceReduction, uint64(freshness.PaceTight-p.pace)))
+	reduction := slices.IndexFunc(reducedPaces, func(pace freshness.Pace) bool { return pace <= p.pace })
+	buffer = codec.AppendUintField(buffer, tagPaceReduction, uint64(reduction))
+	return codec.EndFields(codec.AppendBoolField(buffer, tagWatched, p.pace == freshness.PaceWatch))
 }
 
 func decodeProbe(payload []byte) (p probe, err error) {
@@ -127,8 +135,10 @@ func decodeProbe(payload []byte) (p probe, err error) {
 	p.demandedIndex = freshness.ReadIndex(&decoder)
 	fields := decoder.ReadFields()
 	p.bulkPause = fields.GetDuration(tagBulkPause)
-	reduction := min(fields.GetUint(tagPaceReduction), uint64(freshness.PaceTight))
-	p.pace = freshness.PaceTight - freshness.Pace(reduction)
+	p.pace = reducedPaces[min(fields.GetUint(tagPaceReduction), uint64(len(reducedPaces)-1))]
+	if fields.GetBool(tagWatched) {
+		p.pace = max(p.pace, freshness.PaceWatch)
+	}
 	return p, decoder.Finish()
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
@@ -30,4 +31,19 @@ func FuzzDecode(f *testing.F) {
 			require.Equal(t, expected, actual)
 		}
 	})
+}
+
+// Earlier versions send and expect these reductions.
+func TestProbeKeepsTheReleasedEncodingOfItsPace(t *testing.T) {
+	for pace, expectedReduction := range map[freshness.Pace]uint64{
+		freshness.PaceIdle: 2, freshness.PaceRead: 1, freshness.PaceWatch: 1, freshness.PaceTight: 0,
+	} {
+		encoded := (&probe{pace: pace}).appendTo(nil)
+		decoded, err := decodeProbe(encoded)
+		require.NoError(t, err)
+		require.Equal(t, pace, decoded.pace)
+		// Each of the three numbers before the fields takes one byte.
+		decoder := codec.NewDecoder(encoded[3:])
+		require.Equal(t, expectedReduction, decoder.ReadFields().GetUint(tagPaceReduction))
+	}
 }

@@ -59,9 +59,7 @@ type BandwidthLimiter interface {
 // PublisherOptions configure a Publisher.
 type PublisherOptions struct {
 	// Name spreads the ticks of different processes over their interval.
-	Name string
-	// Region is that of the node. It is needed only with a BypassLimiter.
-	Region   string
+	Name     string
 	Clock    clock.Clock
 	Validity *Validity
 	// FindFeed returns the feed of request. It must fail unless the feed holds every change that

@@ -83,6 +83,16 @@ func (q *eventQueue) push(added event, wait time.Duration) {
 	q.events = append(q.events, added)
 }
 
+// measureWait returns how long the oldest event has waited, or zero without one.
+func (q *eventQueue) measureWait() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.events) == 0 {
+		return 0
+	}
+	return time.Since(q.events[0].arrivedAt)
+}
+
 func (q *eventQueue) isFull() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

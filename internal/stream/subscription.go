@@ -37,6 +37,8 @@ type subscription struct {
 	budget time.Duration
 	// isRelay is the result of isRegionalRelay.
 	isRelay bool
+	// displacedUntil is the result of selector.getDisplacementEnd.
+	displacedUntil time.Time
 	// ended is closed after err is set.
 	ended         chan struct{}
 	err           error
@@ -90,9 +92,11 @@ func (s *subscription) markBusy(duration time.Duration) {
 		busyUntil: now.Add(duration)})
 }
 
-func (f *Follower) startSubscription(ctx context.Context, upstream topology.Node, request Request) *subscription {
+func (f *Follower) startSubscription(
+	ctx context.Context, upstream topology.Node, request Request, displacedUntil time.Time,
+) *subscription {
 	s := &subscription{Follower: f, budget: request.Budget, ended: make(chan struct{}), probeRequests: make(chan struct{}, 1), nextFrom: request.From}
-	s.clock, s.isRelay = f.findUpstreamClock(upstream.Name), f.isRegionalRelay()
+	s.clock, s.isRelay, s.displacedUntil = f.findUpstreamClock(upstream.Name), f.isRegionalRelay(), displacedUntil
 	s.receiverStatus.Store(&receiverStatus{})
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.wakeups = make(chan struct{}, 1)

@@ -188,7 +188,7 @@ func (s *supervisor) updateSubscription(ctx context.Context, state streamState) 
 	}
 	s.host.Logger.Debug("subscription started", "dataset", request.Dataset, "upstream", selected.Node.Name,
 		"from", request.From, "has_log", selected.HasLog)
-	s.subscription = s.startSubscription(ctx, selected.Node, request)
+	s.subscription = s.startSubscription(ctx, selected.Node, request, s.selector.getDisplacementEnd())
 	return nil
 }
 

@@ -47,9 +47,7 @@ func (s *publication) computeSchedule(pace freshness.Pace) schedule {
 	if pace == freshness.PaceTight {
 		computed.watermarkInterval = tight
 	}
-	// A member with many subscribers saves these frames. A demand costs those of its region no distant round trip.
-	isLocalBypass := s.isLimited(&s.request) && s.conn.Peer.Region == s.Region
-	sendsChanges := pace > freshness.PaceIdle && (!isLocalBypass || tick == frameInterval)
+	sendsChanges := pace > freshness.PaceIdle
 	switch {
 	case sendsChanges && s.request.NeedsEveryTick:
 		computed.changeInterval = tick

@@ -17,6 +17,8 @@ const (
 	PaceIdle Pace = iota
 	// PaceRead also has changes between the watermarks.
 	PaceRead
+	// PaceWatch is PaceRead for a reader that waits for each change, and so must not get it only on demand.
+	PaceWatch
 	// PaceTight also has a watermark every TightWatermarkInterval.
 	PaceTight
 )

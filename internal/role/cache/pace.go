@@ -9,7 +9,9 @@ import (
 
 // paceDurations holds how long after a read its stream keeps the pace that the read has needed. A read that raises
 // the pace to freshness.PaceTight can have to wait, so that one lasts longer.
-var paceDurations = [...]time.Duration{freshness.PaceRead: 10 * time.Second, freshness.PaceTight: time.Minute}
+var paceDurations = [...]time.Duration{
+	freshness.PaceRead: 10 * time.Second, freshness.PaceWatch: 10 * time.Second, freshness.PaceTight: time.Minute,
+}
 
 func (d *dataset) requestPace(budget time.Duration, now clock.Time) {
 	pace := freshness.SelectPace(budget)

@@ -285,7 +285,7 @@ func (w *rowWatch) observeFeeds() (o watchObservation) {
 	env, p := w.cache.env, w.plan
 	env.Freezes.WaitForHeartbeats()
 	o.now, o.position = env.Clock.Now(), freshness.MaxCommitIndex
-	pace := freshness.SelectPace(p.limits.Budget)
+	pace := max(freshness.SelectPace(p.limits.Budget), freshness.PaceWatch)
 	for _, feed := range p.feeds {
 		feed.Tracker.RequestPace(pace, o.now, paceDurations[pace])
 		progress, changed := feed.Tracker.Watch()
