@@ -63,8 +63,9 @@ type Host struct {
 	GetBulkPause func() time.Duration
 	// CreateSpoolFile is for the changes that arrive during a snapshot. Without it they stay in memory.
 	CreateSpoolFile func() (SpoolFile, error)
-	// OnConnected follows the handshake of each subscription.
-	OnConnected func(upstream topology.Node)
+	// OnConnected follows the handshake of each subscription. displacedUntil is in the past unless upstream is a source
+	// member that the stream would avoid if its replicas were current.
+	OnConnected func(upstream topology.Node, displacedUntil time.Time)
 	// ReportConflict takes a point of the Tracker's lineage that an upstream contradicts. It may block until ctx ends.
 	ReportConflict func(ctx context.Context, point freshness.LineagePoint)
 }

@@ -132,7 +132,7 @@ func (s *subscription) run(ctx context.Context, upstream topology.Node, request 
 		s.markBusy(idleTimeout)
 	}
 	if s.host.OnConnected != nil {
-		s.host.OnConnected(upstream)
+		s.host.OnConnected(upstream, s.displacedUntil)
 	}
 	sentAt := s.host.Clock.Now()
 	s.lastProbe.Store(&probe{sentAt: sentAt, pace: freshness.PaceTight})

@@ -39,6 +39,8 @@ const (
 	// A peer is replaced after maxSilentIntervals times heartbeatInterval. They are counted and not measured,
 	// so that a pause of this node is one at most.
 	maxSilentIntervals = 15
+	// maxKeptSilentIntervals replaces it for a peer that keepsPeer, which is then left as soon as a silent upstream is.
+	maxKeptSilentIntervals = 2
 )
 
 // Register offers wire.ServiceHeartbeat.
@@ -111,7 +113,15 @@ func listPeers(placement *topology.Map, self topology.Node, upstream *topology.N
 	return append(remotePeers, localPeers...)
 }
 
-// receiveFromPeer returns when the connection fails or is silent, or when the node has left upstream.
+// keepsPeer spares the source the heartbeats of the nodes that a lag of the replicas has displaced. A lagging replica
+// still has a running clock.
+func keepsPeer(env *environment.Environment, silentCount int32) bool {
+	displacedUntil := env.Freezes.DisplacedUntil.Load()
+	return silentCount <= maxKeptSilentIntervals && displacedUntil != nil && time.Now().Before(*displacedUntil)
+}
+
+// receiveFromPeer returns when the connection fails or is silent, or when the node has left upstream, unless it
+// keepsPeer.
 func receiveFromPeer(ctx context.Context, env *environment.Environment, address string, upstream *topology.Node) {
 	// socket stays nil on a simulated network.
 	var socket *freeze.Socket
@@ -133,7 +143,8 @@ func receiveFromPeer(ctx context.Context, env *environment.Environment, address 
 	go func() {
 		defer conn.Close()
 		for watch.WaitForTick(ctx, env.Self.Name, heartbeatInterval) {
-			if silentCount.Add(1) > maxSilentIntervals || env.Freezes.Upstream.Load() != upstream {
+			count := silentCount.Add(1)
+			if count > maxSilentIntervals || env.Freezes.Upstream.Load() != upstream && !keepsPeer(env, count) {
 				env.Freezes.WaitForHeartbeats()
 				return
 			}

@@ -32,7 +32,10 @@ func NewFollower(env *environment.Environment, pool *routing.Pool, options strea
 	if options.Request.Dataset == stream.BaseDataset {
 		// A cache needs a replica of its own slots anyway, for its fills.
 		options.Request.AcceptsMerge = env.Self.Role != topology.RoleCache
-		host.OnConnected = func(upstream topology.Node) { env.Freezes.Upstream.Store(&upstream) }
+		host.OnConnected = func(upstream topology.Node, displacedUntil time.Time) {
+			env.Freezes.DisplacedUntil.Store(&displacedUntil)
+			env.Freezes.Upstream.Store(&upstream)
+		}
 	}
 	return stream.NewFollower(host, options)
 }

@@ -6,6 +6,7 @@ package freeze
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -16,6 +17,9 @@ import (
 type Detector struct {
 	// Upstream is the node of the latest subscription, which is the preferred sender of heartbeats.
 	Upstream atomic.Pointer[topology.Node]
+	// DisplacedUntil is set before Upstream. Until then, only a lag of the replicas keeps the node on that source
+	// member.
+	DisplacedUntil atomic.Pointer[time.Time]
 	// Heartbeats is nil without a connection that receives them.
 	Heartbeats atomic.Pointer[Socket]
 
