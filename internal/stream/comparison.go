@@ -66,7 +66,12 @@ func (c *comparisonState) startAvoidance(minDuration time.Duration, now time.Tim
 	c.avoidedUntil, c.isOnProbation = now.Add(c.avoidance), true
 }
 
-func (s *selector) isAvoided(o *observation) bool { return s.now.Before(o.avoidedUntil) }
+// isAvoided exempts a local member while the upstream is a distant one that is avoided at least as long.
+func (s *selector) isAvoided(o *observation) bool {
+	isCloserMember := s.current != nil && o.Node.Role == topology.RoleSource && isSameLayer(o.Node, s.current.Node) &&
+		s.isLocal(o) && !s.isLocal(s.current) && !o.avoidedUntil.After(s.current.avoidedUntil)
+	return s.now.Before(o.avoidedUntil) && !isCloserMember
+}
 
 func (*selector) isPassingProbation(o *observation) bool {
 	return o.isOnProbation && !o.acceptableSince.IsZero()

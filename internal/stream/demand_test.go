@@ -71,7 +71,7 @@ func startBypassStream(t *testing.T, pace freshness.Pace, memberRegion string) (
 	cache.follower.ListCandidates = func() []stream.Candidate {
 		return stream.NewCandidates([]topology.Node{member, replica.env.Self})
 	}
-	testenv.Serve(t, cache.env, cache.follower.Run)
+	cache.stop = testenv.Serve(t, cache.env, cache.follower.Run)
 	time.Sleep(time.Second)
 	return c, replica, cache
 }
@@ -117,6 +117,30 @@ func TestDisplacedBypassStreamGetsChangesOnDemand(t *testing.T) {
 			require.InDelta(t, 50, cache.countAdvances(), 1, "%s: the avoidance has ended", name)
 		})
 	}
+}
+
+func TestDisplacedBypassStreamReturnsToItsLocalMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, replica, cache := startBypassStream(t, freshness.PaceRead, "")
+		cache.stop()
+		distant := c.startRelay("distant", c.source)
+		members := []topology.Node{c.source.env.Self, distant.env.Self}
+		members[0].Role, members[1].Role, members[1].Region = topology.RoleSource, topology.RoleSource, "distant"
+		cache.follower = c.newFollower(cache, stream.ResetToPosition)
+		cache.follower.ListCandidates = func() []stream.Candidate {
+			return stream.NewCandidates(append(members, replica.env.Self))
+		}
+		testenv.Serve(t, cache.env, cache.follower.Run)
+		c.valueBytes.Store(40_000)
+		time.Sleep(time.Second)
+		require.Equal(t, "replica", cache.follower.GetUpstream().Name)
+		c.valueBytes.Store(0)
+		c.setCacheLink("source", simnet.Link{IsCut: true})
+		replica.env.InjectedLag.Store(time.Hour)
+		time.Sleep(2 * time.Second)
+		c.setCacheLink("source", simnet.Link{})
+		require.Equal(t, []string{"distant", "source"}, cache.listUpstreams(5*time.Second))
+	})
 }
 
 func TestLaggingHeadGetsChangesWithWatermarks(t *testing.T) {

@@ -7,6 +7,8 @@ const (
 	quorumSilence = 280 * time.Millisecond
 	// confirmedAge is the reported age up to which a member shows by itself that it reaches a quorum.
 	confirmedAge = 300 * time.Millisecond
+	// quorumProbeDuration exceeds quorumSilence, so one call of ProbeQuorum gives a result.
+	quorumProbeDuration = 400 * time.Millisecond
 )
 
 // reachesQuorum reports whether the source may commit again soon, as during an election: a majority of its members
@@ -32,7 +34,7 @@ func (c *Client) reachesQuorum(now time.Time) bool {
 // takes no lock. The result is current from quorumSilence after a call of ProbeQuorum.
 func (c *Client) LacksQuorum() bool { return c.sourceHealth.Load().lacksQuorum }
 
-// ProbeQuorum has every link probed for activeDuration, here and on the gateways.
+// ProbeQuorum has every link probed for quorumProbeDuration, and those of the gateways for activeDuration.
 func (c *Client) ProbeQuorum() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -40,5 +42,5 @@ func (c *Client) ProbeQuorum() {
 	if c.markActive(now); now.After(c.probesUntil) {
 		c.probeLinks()
 	}
-	c.probesUntil = now.Add(activeDuration)
+	c.probesUntil = now.Add(quorumProbeDuration)
 }
