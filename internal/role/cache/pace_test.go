@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
 )
 
 func TestFirstReadWithTightBudgetWaitsForItsPace(t *testing.T) {
@@ -33,5 +35,18 @@ func TestFirstReadWithTightBudgetWaitsForItsPace(t *testing.T) {
 		}
 		time.Sleep(paceDurations[freshness.PaceTight])
 		require.Equal(t, freshness.PaceIdle, tracker.GetPace(nodeClock.Now()))
+	})
+}
+
+func TestWatchRaisesThePace(t *testing.T) {
+	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+		request := rowwatch.Request{Targets: []rowwatch.Target{{Key: []byte("price:a")}}}
+		opened, err := c.caches[0].OpenWatch(request, func(*config.Table) error { return nil })
+		require.NoError(t, err)
+		defer opened.Close()
+		_, err = opened.ReadUpdate(t.Context(), time.Second)
+		require.NoError(t, err)
+		tracker := c.caches[0].layout.Load().getBaseDataset().rows.Tracker
+		require.Equal(t, freshness.PaceWatch, tracker.GetPace(c.caches[0].env.Clock.Now()))
 	})
 }
