@@ -93,11 +93,31 @@ failed: 2,777 and 3,562 a second, against 3,538 and 3,645 in f7ede2a7. Two third
 | All every 50 ms | 2,568 | 3,040 | 1.18 |
 | All with the next watermark, or on demand | 2,446 | 2,669 | 1.09 |
 
-The last was chosen, but only inside the member's region, because a demand from another costs a distant round trip. In a bypass,
-a read without a floor and a watch see a change up to 100 ms later. Slower frames for lagging heads were rejected by reasoning:
-the last changes of a failed source would be missing from them.
+The last was chosen first, inside the member's region, at a ratio of 1.148 against the test's 1.15. That was a mistake twice over. Without gateways, caches and builders use bypass
+streams in health too, so every watch saw a change up to 100 ms later. Limiting it to members with ten or more subscribers left that cost in larger clusters, and the test's members have nine or ten.
+One run had decided each of these forms, and seeds 1 to 5 of the last gave 1.03 to 1.43.
 
-That cost is not confined to a lag: without gateways, caches and builders use bypass streams in health too, so the watches' commit-to-event p99 of 31 ms predates this change and was not measured again.
-The ratio of the chosen form, limited to the region, is 1.148 against the test's 1.15. Applying it only on a member with ten or more subscribers restored prompt changes in the default
-cluster, and gave 0.95. That form is in use. `replica-lag-gateways` fails at 1.17 with and without it, with the same figures: 1,887 packets a second in calm and 2,212 in the lag.
-The same code in a checkout with a longer path passed, with 2,255 and 2,245. Why the calm rate varies is unknown.
+Counting the packets by link, service and kind of frame found these causes:
+
+| cause | packets of the source a second | change |
+| --- | --- | --- |
+| The leader sent `1 + round trip / 18 ms` entries in each round trip. That is 31 ms here, and near 36 ms with the queues of a busy leader. Past that it sent three in place of two, and each entry is a frame of every stream. | 1,850 or 2,200 with gateways, in calm as in a lag | The count follows an estimate that rises over minutes. Queues lengthen the interval instead, up to 24 ms. |
+| The load of the catalog exhausts the bypass bandwidth, so a random part of the streams avoids the members for a minute. The lag *displaces* those to the members. | 50 more for each stream with prompt changes | A displaced stream asks its local member for the idle pace, unless it has a watch or a budget under 1 s. Other streams are prompt at any number of subscribers. |
+| Lagging heads still took each entry at once. | 300 | A head whose queue is older than the lag threshold asks for the idle pace. |
+| Heartbeats followed the displaced streams. | 140 | They stay with the former upstream, until that has missed two. |
+| A stall of 230 ms had each cache probe each member for 2 s. | 120, as a mean of 12 s | The probes end 400 ms after the last read that waits. |
+| A member that refused a stream once lost it to a distant member for the whole minute. | 50 for each stream | The stream returns to its local member. |
+
+| changes, each with those above | seeds | highest ratio of the source's packets | of its CPU |
+| --- | --- | --- | --- |
+| None | 5 | 1.43 | 1.41 |
+| The count of entries | 4 | 1.39 | 1.36 |
+| The pace of displaced streams and of heads | 8 | 1.13 | 1.15 |
+| Heartbeats | 16 | 1.12 | 1.13 |
+| Probes, and the return | 24 | 1.05 | 1.08 |
+
+**The cost.** On a displaced stream, a read without a floor sees a change up to 100 ms later, at the same age, and one with a floor can wait for a local round trip. If the whole source fails during a lag,
+heads and displaced streams can lack its last 100 ms of changes until it returns. That had ruled out slower heads before, but without them a lag in which every stream is displaced exceeds the limit.
+
+**Why the checkout's path matters** is not proven. A run of this test exceeds its 2 GiB, so it has garbage collections, at times that depend on the build, and the overlay's numbers of pointers assume that no address is reused.
+Two builds with equal logs diverged only late in the calibration, near the first collection. Any such difference used to select between the leader's two rates.

@@ -123,10 +123,11 @@ subscribers need, and a rise passes up every hop at once. A cache keeps the pace
 | --- | --- | --- | --- |
 | idle | a stream without reads, and a replica | every 100 ms, or 150 ms at an age of over 5 s | with the next watermark |
 | read | any read, and gateways or, without those, heads | every 100 ms | within 4 to 48 ms; a view's within a hundredth of its budget |
+| watch | a watch | every 100 ms | the same |
 | tight | a budget under 1 s, and a new subscription | every hundredth of the stream's budget, from 20 to 100 ms | the same |
 
 The read that raises the pace to tight waits up to 150 ms for its first watermark, unless it can escalate.
-A source member with ten or more subscribers sends the changes of a bypass stream in its own region with the next watermark, at every pace.
+A lagging head, and a stream without watches that a lag has [displaced](../wakeups.md#bypass-streams) to its region's member, fall back from read to idle.
 A position that a read waits for passes each hop at once. In a catch-up, each position also gets the watermark that covered it.
 
 A stream lags when its age exceeds the *lag threshold*, after 230 ms without a frame, or after 230 ms without progress while a read waits. The node's own pauses do not count, here or in its other failure detectors. The threshold is a quarter of the tightest budget, from 400 ms to 10 s. It applies

@@ -9,7 +9,7 @@ These are the thresholds and corner cases behind [the source and its storage](..
 2. A gateway merges the batches of its caches into one connection to the leader. Without gateways, caches send to the leader itself.
 3. The leader checks each batch's deadline, puts the batches of all caches into one log entry, and syncs it while the followers do. If a
    quorum is 10 ms away or more, each hop pauses after sending (the leader for about 16 ms, the others for up to 4 ms), so that more transactions share an entry.
-   The leader's pause ends with the commit of an earlier entry, or after 23 ms at most, so one message carries that commit and the next entry.
+   The leader's pause ends with the commit of an earlier entry, or after 30 ms at most, so one message carries that commit and the next entry.
 4. Once a majority has synced the entry, every member applies it: it checks the `IFVERSION` conditions, gives each transaction
    the next commit index, and writes the rows. The leader then replies.
 
