@@ -38,6 +38,8 @@ Rows and later changes use separate connections. On one, the merge by key would 
 - Every shard has the status rows of PostgreSQL tables. I assumed that they follow the rows of their transaction. They precede them, so the first shard supplies them.
 - A holder closed its connection one second after its last row had entered the socket. The next probe of a merge that was further behind reset the connection, and so a backup into a
   pipe of 4 MB/s always failed, as did the backfill of a slow builder. A publisher now leaves the close to its subscriber, or to the watchdog of its probes.
+- A holder that waited for the index of a merged snapshot sent empty frames without a limit, so no timeout of the subscriber ended the wait. The simulation retired such a
+  store in a move of slots, and a builder then never got its rows. The holder now fails when its store is replaced, or after 10 s without a new position.
 
 ## Cost
 

@@ -8,13 +8,18 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
-// maxAdvanceBytes bounds the changes by which a snapshot is advanced.
-const maxAdvanceBytes = 256 << 20
+const (
+	// maxAdvanceBytes bounds the changes by which a snapshot is advanced.
+	maxAdvanceBytes = 256 << 20
+	// advanceTimeout bounds the wait for each of those. The next attempt can then select another holder.
+	advanceTimeout = 10 * time.Second
+)
 
 var errPartSent = errors.New("the snapshot is complete")
 
@@ -53,12 +58,15 @@ func (s *publication) sendPartSnapshot(ctx context.Context, feed Feed) error {
 }
 
 // readChangedRows returns the last change of each key after position and through target. Until the feed has reached
-// target, it sends frames without rows.
+// target, it sends frames without rows, so the subscriber has no timeout of its own.
 func (s *publication) readChangedRows(
 	ctx context.Context, position, target freshness.CommitIndex,
 ) (change.RowReader, error) {
 	lastChanges, byteCount := map[string]change.Change{}, 0
-	for position < target && ctx.Err() == nil {
+	for advancedAt := time.Now(); position < target && ctx.Err() == nil; {
+		if err := s.checkFeedIsServed(); err != nil {
+			return nil, err
+		}
 		waitCtx, cancel := context.WithTimeout(ctx, keepAliveInterval)
 		s.tracker.WaitForPosition(waitCtx, position+1)
 		cancel()
@@ -74,7 +82,11 @@ func (s *publication) readChangedRows(
 				lastChanges[string(next.Key)] = next
 			}
 		}
-		position = segment.Through
+		if segment.Through > position {
+			position, advancedAt = segment.Through, time.Now()
+		} else if time.Since(advancedAt) > advanceTimeout {
+			return nil, fmt.Errorf("position=%d has stayed below index=%d for timeout=%v", position, target, advanceTimeout)
+		}
 	}
 	var rows change.Batch
 	for _, key := range slices.Sorted(maps.Keys(lastChanges)) {

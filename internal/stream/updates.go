@@ -158,10 +158,17 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 
 // watchServedProgress is limitProgress, but fails for a feed that was replaced or withdrawn.
 func (s *publication) watchServedProgress() (*freshness.Progress, <-chan struct{}, error) {
-	if feed, err := s.FindFeed(&s.request); err != nil || feed.GetTracker() != s.tracker {
-		return nil, nil, errors.Join(err, fmt.Errorf("dataset=%q is no longer served", s.request.Dataset))
+	if err := s.checkFeedIsServed(); err != nil {
+		return nil, nil, err
 	}
 	return s.limitProgress(s.pending.Through)
+}
+
+func (s *publication) checkFeedIsServed() error {
+	if feed, err := s.FindFeed(&s.request); err != nil || feed.GetTracker() != s.tracker {
+		return errors.Join(err, fmt.Errorf("dataset=%q is no longer served", s.request.Dataset))
+	}
+	return nil
 }
 
 // sendProgress sends the pending changes with the watermarks of progress.

@@ -19,15 +19,17 @@ func TestMergedSnapshotHasOneIndex(t *testing.T) { checkMergedSnapshot(t, 0) }
 // Each holder has written its last row long before the first is read.
 func TestMergedSnapshotWaitsForSlowReader(t *testing.T) { checkMergedSnapshot(t, time.Minute) }
 
-// The upper shard is 50 commits behind, among them deletes, so its snapshot must be advanced.
-func checkMergedSnapshot(t *testing.T, readDelay time.Duration) {
+// runWithMergedSnapshot opens a snapshot of two shards, of which the upper one has the injected lag.
+func runWithMergedSnapshot(
+	t *testing.T, lag time.Duration, test func(t *testing.T, snapshot change.Snapshot, upper *testReplica),
+) {
 	upperSlots := keyspace.AllSlots.GetPart(1, 2)
 	nodes := []topology.Node{newShardReplica("lower", lowerSlots), newShardReplica("upper", upperSlots)}
 	runCluster(t, nodes, func(t *testing.T, c *testCluster) {
 		lower, upper := c.startReplica("lower", nil), c.startReplica("upper", nil)
 		lower.waitUntilFresh(5 * time.Second)
 		upper.waitUntilFresh(5 * time.Second)
-		upper.env.InjectedLag.Store(50 * commitInterval)
+		upper.env.InjectedLag.Store(lag)
 		time.Sleep(2 * time.Second)
 		filter := change.Filter{Slots: keyspace.AllSlots}
 		feed, err := lower.FindFeed(&stream.Request{Filter: filter, AcceptsMerge: true})
@@ -38,6 +40,13 @@ func checkMergedSnapshot(t *testing.T, readDelay time.Duration) {
 		require.NoError(t, err)
 		defer func() { require.NoError(t, snapshot.Close()) }()
 		require.Greater(t, snapshot.GetIndex(), upper.GetStatus().AppliedIndex)
+		test(t, snapshot, upper)
+	})
+}
+
+// The upper shard is 50 commits behind, among them deletes, so its snapshot must be advanced.
+func checkMergedSnapshot(t *testing.T, readDelay time.Duration) {
+	runWithMergedSnapshot(t, 50*commitInterval, func(t *testing.T, snapshot change.Snapshot, _ *testReplica) {
 		time.Sleep(readDelay)
 
 		expected, actual := map[string]change.Change{}, map[string]change.Change{}
@@ -56,5 +65,30 @@ func checkMergedSnapshot(t *testing.T, readDelay time.Duration) {
 			}
 		}
 		require.Equal(t, expected, actual)
+	})
+}
+
+// requireReadFailure closes snapshot after a minute, so that a read without an end fails with another error.
+func requireReadFailure(t *testing.T, snapshot change.Snapshot, expected string) {
+	defer time.AfterFunc(time.Minute, func() { _ = snapshot.Close() }).Stop()
+	var err error
+	for err == nil {
+		_, err = snapshot.ReadRows(1024)
+	}
+	require.ErrorContains(t, err, expected)
+}
+
+func TestMergedSnapshotFailsIfHolderDoesNotAdvance(t *testing.T) {
+	runWithMergedSnapshot(t, time.Hour, func(t *testing.T, snapshot change.Snapshot, _ *testReplica) {
+		requireReadFailure(t, snapshot, "has stayed below index")
+	})
+}
+
+func TestMergedSnapshotFailsIfHolderRetiresItsStore(t *testing.T) {
+	runWithMergedSnapshot(t, time.Hour, func(t *testing.T, snapshot change.Snapshot, upper *testReplica) {
+		shard := upper.shards.Load()[0]
+		upper.shards.Store(nil)
+		go shard.retire()
+		requireReadFailure(t, snapshot, "is no longer served")
 	})
 }
