@@ -101,7 +101,7 @@ On four cores that other work loaded to averages of 50 to 220, a whole month had
 One of the latter's refusals was of a joined view's row that had changed during the rewrite of the stock, as documented. Every key equalled SQL after both, and after one with kills and a staged repricing, which preceded the load of single partitions.
 
 With 150,000 rows, kills and a staged repricing, every key equalled SQL after each event. Its mapping change refused four reads of aisles with "value not fetched" at an age of 333 ms.
-Ten runs of that event alone, without the repeated fill, did not show that refusal. Its cause is unknown, and may be one of these changes.
+Ten runs of that event alone, without the repeated fill, did not show that refusal. A later test gave the same refusal to a read that waited for its floor while the table was outdated. The cache had marked the key as not worth a fill, and cleared that mark only after a wait for the table itself. It now clears it whenever the table becomes current.
 
 ### A new partition with rows
 

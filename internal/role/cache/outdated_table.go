@@ -99,20 +99,20 @@ func (t *tableRead) observeOutdatedTable(observed *readConditions) {
 	if !t.isOutdated() && t.cause.code == lookup.CodeTableUnavailable && !observed.isComplete && !t.isRange &&
 		!t.status.IsRefused() && t.statusRetryCount < maxStatusRetries {
 		// The upstream is in a moment of DDL that the stream has left or not reached.
-		t.cause, t.hasWaitedForTable, t.statusRetryCount = failure{}, true, t.statusRetryCount+1
+		t.cause, t.hasSeenOutdatedTable, t.statusRetryCount = failure{}, true, t.statusRetryCount+1
 		observed.isTerminated, observed.mayEscalate = false, false
 		observed.isAhead, t.requiredIndex = true, d.rows.GetPosition()+1
 		return
 	} else if !t.isOutdated() {
-		// The fills that have failed meanwhile are worth repeating.
-		for i := 0; i < len(t.tasks) && t.hasWaitedForTable; i++ {
+		// The fills that have failed or been skipped meanwhile are worth sending.
+		for i := 0; i < len(t.tasks) && t.hasSeenOutdatedTable; i++ {
 			t.tasks[i].isExhausted = false
 			observed.needsFill = observed.needsFill || t.tasks[i].needsFill()
 		}
-		t.hasWaitedForTable = false
+		t.hasSeenOutdatedTable = false
 		return
 	}
-	observed.needsFill = false
+	observed.needsFill, t.hasSeenOutdatedTable = false, true
 	var lacksAnswer, lacksFill bool
 	for i := range t.tasks {
 		task := &t.tasks[i]
@@ -137,7 +137,6 @@ func (t *tableRead) observeOutdatedTable(observed *readConditions) {
 	case observed.isComplete || observed.isTerminated || observed.isAhead || observed.needsFill || observed.mayEscalate:
 	case lacksAnswer && moment.ComputeAge(t.now) <= maxOutdatedWait && t.isOnTarget(t.progress.Newest.Moment):
 		observed.isAhead, t.requiredIndex = true, d.rows.GetPosition()+1
-		t.hasWaitedForTable = true
 	default:
 		observed.isTerminated = true
 		t.refuseOutdatedKeys()

@@ -40,9 +40,9 @@ type tableRead struct {
 	openFillCount int
 	hasEscalated  bool
 	hasDelegated  bool
-	// hasWaitedForTable says that the read has waited for an outdated table.
-	hasWaitedForTable bool
-	// statusRetryCount counts those waits that followed an upstream's refusal which the stream did not explain.
+	// hasSeenOutdatedTable says that keyTask.isExhausted can be due to an outdated table.
+	hasSeenOutdatedTable bool
+	// statusRetryCount counts the waits that followed an upstream's refusal which the stream did not explain.
 	statusRetryCount int
 	// wasPostponed says that it has been in the warmQueue.
 	wasPostponed bool
@@ -287,7 +287,7 @@ func (t *tableRead) release() {
 	if cap(t.arena.Storage)+cap(t.rows.inputs.Arena.Storage) > maxPooledBytes {
 		t.arena, t.rows = lookup.Arena{}, rowComputation{}
 	}
-	t.hasDelegated, t.hasWaitedForTable, t.wasPostponed, t.statusRetryCount = false, false, false, 0
+	t.hasDelegated, t.hasSeenOutdatedTable, t.wasPostponed, t.statusRetryCount = false, false, false, 0
 	t.tableState, t.tasks, t.hasEscalated, t.hasLargeValue, t.cause = tableState{}, t.tasks[:0], false, false, failure{}
 }
 

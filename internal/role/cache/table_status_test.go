@@ -82,6 +82,19 @@ func TestFillIsRepeatedAfterDDLThatTheStreamHasLeft(t *testing.T) {
 	})
 }
 
+func TestReadIsFilledAtFloorThatEndsAReload(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		valid := c.model.commitWrite("_table:price", "", "price:a", "1")
+		status := tablestatus.Status{Cause: "DDL", LastValid: tablestatus.Interval{From: valid, Through: valid}}
+		c.model.commitWrite("_table:price", string(status.Encode()))
+		time.Sleep(settleDelay)
+		c.source.hasTokens.Store(false)
+		c.caches[0].env.InjectedLag.Store(20 * time.Millisecond)
+		floor := c.model.commitWrite("_table:price", "")
+		require.Equal(t, "1", string(c.requireFresh(0, "price:a", floor).Value))
+	})
+}
+
 func TestFillFromBeforeAnUnseenRefusalIsNotPatched(t *testing.T) {
 	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
 		c.model.commitWrite("_table:price", "", "price:a", "1")
