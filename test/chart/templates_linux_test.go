@@ -83,6 +83,21 @@ func TestPodsRunOnlyANodeWithAMemoryLimit(t *testing.T) {
 	}
 }
 
+func renderTopology(t *testing.T, values string) *topology.Map {
+	manifest := renderChart(t, "--show-only=templates/configmap.yaml", "--set="+values)
+	var configMap struct{ Data map[string]string }
+	require.NoError(t, yaml.Unmarshal([]byte(manifest), &configMap))
+	placement, err := config.ParseTopology("topology.yaml", []byte(configMap.Data["topology.yaml"]))
+	require.NoError(t, err)
+	return placement
+}
+
+func TestHigherCountsChangeNoExistingNode(t *testing.T) {
+	t.Parallel()
+	grown := renderTopology(t, "shards=2,view.count=4,replica.countPerShard=3,cache.countPerShard=4")
+	require.Subset(t, grown.Nodes, renderTopology(t, "shards=2").Nodes)
+}
+
 func TestTopologyEqualsTheGeneratedOne(t *testing.T) {
 	t.Parallel()
 	describeNodes := func(placement *topology.Map) (descriptions []string) {
@@ -97,14 +112,10 @@ func TestTopologyEqualsTheGeneratedOne(t *testing.T) {
 		{Regions: 1, Sources: 3, Shards: 3, Replicas: 2, Caches: 2, Views: 4},
 		{Regions: 1, Sources: 5, Shards: 7, Replicas: 3, Caches: 4, Views: 7, Gateways: 2},
 	} {
-		manifest := renderChart(t, "--show-only=templates/configmap.yaml", fmt.Sprintf(
-			"--set=source.count=%d,shards=%d,replica.countPerShard=%d,"+
-				"cache.countPerShard=%d,view.count=%d,gateway.count=%d",
-			shape.Sources, shape.Shards, shape.Replicas, shape.Caches, shape.Views, shape.Gateways))
-		var configMap struct{ Data map[string]string }
-		require.NoError(t, yaml.Unmarshal([]byte(manifest), &configMap))
-		actual, err := config.ParseTopology("topology.yaml", []byte(configMap.Data["topology.yaml"]))
-		require.NoError(t, err)
+		actual := renderTopology(t, fmt.Sprintf(
+			"source.count=%d,shards=%d,replica.countPerShard=%d,"+
+				"cache.countPerShard=%d,view.count=%d,viewShards=%d,gateway.count=%d",
+			shape.Sources, shape.Shards, shape.Replicas, shape.Caches, shape.Views, max(1, shape.Views/2), shape.Gateways))
 		expected, err := localcluster.PlanTopology(shape, 7001)
 		require.NoError(t, err)
 		require.ElementsMatch(t, describeNodes(expected), describeNodes(actual))
@@ -120,6 +131,8 @@ func TestBadValuesAreRefused(t *testing.T) {
 		"cache.countPerShard=1": "/cache/countPerShard",
 		"view.memory=4096m":     "/view/memory",
 		"view.count=1":          "view.count=1: expected 0 or at least 2",
+		"viewShards=2":          "viewShards=2: expected at most shards=1",
+		"shards=2,viewShards=2": "view.count=2: expected 2 for each of viewShards=2",
 		"source.count=2":        "source.count=2: expected at least 3",
 		"config=shop.yaml":      "--set-file config=FILE",
 		"config=postgres: null": "needs both postgresSecret and a config",

@@ -13,6 +13,8 @@ config: ""
 
 region: r1
 shards: 1
+# The view builders divide the slots into this many ranges, at most `shards`. Each range needs two builders.
+viewShards: 1
 clusterDomain: cluster.local
 # Null selects the default class.
 storageClassName: null

@@ -21,7 +21,7 @@ view: {{ int .Values.view.count }}
 cache: {{ mul .Values.cache.countPerShard .Values.shards }}
 {{- end }}
 
-{{/* The nodes of `freshpath topology generate` for the same counts, each with the name and the host of its pod. */}}
+{{/* The nodes of `freshpath topology generate`, each with the name and the host of its pod. */}}
 {{- define "freshpath.topology" -}}
 {{- $shardCount := int .Values.shards -}}
 nodes:
@@ -30,7 +30,7 @@ nodes:
   {{- $isHead := and (eq $role "replica") (lt $index 2) (not $.Values.gateway.count) }}
   {{- $groupCount := 1 }}
   {{- if eq $role "view" }}
-    {{- $groupCount = min $shardCount (max 1 (div $podCount 2)) }}
+    {{- $groupCount = int $.Values.viewShards }}
   {{- else if and (has $role (list "replica" "cache")) (not $isHead) }}
     {{- $groupCount = $shardCount }}
   {{- end }}

@@ -18,3 +18,9 @@
     {{- fail (printf "%s.count=1: expected 0 or at least 2, or each eviction causes refusals" $role) }}
   {{- end }}
 {{- end }}
+{{- if gt (int .Values.viewShards) (int .Values.shards) }}
+  {{- fail (printf "viewShards=%v: expected at most shards=%v" .Values.viewShards .Values.shards) }}
+{{- end }}
+{{- if and .Values.view.count (lt (int .Values.view.count) (mul 2 .Values.viewShards)) }}
+  {{- fail (printf "view.count=%v: expected 2 for each of viewShards=%v" .Values.view.count .Values.viewShards) }}
+{{- end }}
