@@ -3,6 +3,7 @@ package write
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -132,13 +133,15 @@ func (s *sequence) Submit(request *commit.Request, onResult func(commit.Result))
 		return
 	}
 	cfg := f.env.Config.Load()
-	if err := cfg.ValidateCommit(request); err != nil {
+	// The backup's configuration can have other tables than cfg.
+	awaitsRestore := cfg.Restore.IsRunning && !request.IsRestore()
+	if err := cfg.ValidateCommit(request); err != nil && (!awaitsRestore || !errors.Is(err, config.ErrInvalidKey)) {
 		f.outcomeCounts[commit.OutcomeInvalid].Inc()
 		onResult(commit.Result{Outcome: commit.OutcomeInvalid, Reason: err.Error()})
 		return
 	}
 	refusal := commit.Result{Code: commit.CodeRestoring, Reason: config.RestoringReason}
-	if !cfg.Restore.IsRunning || request.IsRestore() {
+	if !awaitsRestore {
 		buffer := bufferPool.Get().(*[]byte)
 		encodedRequest := request.AppendTo(*buffer)
 		refusal = f.enqueueRequest(request, encodedRequest, entry, deadline)

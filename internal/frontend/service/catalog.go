@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
@@ -17,6 +18,7 @@ type PathID int32
 
 // Catalog is what requests need of one configuration. It is immutable.
 type Catalog struct {
+	env    *environment.Environment
 	config *config.Config
 	// tables is indexed by config.Table.Index.
 	tables []tableEntry
@@ -58,7 +60,7 @@ func (s *Service) LoadCatalog() *Catalog {
 }
 
 func newCatalog(cfg *config.Config, previous *Catalog) *Catalog {
-	c := &Catalog{config: cfg, PathNames: slices.Clone(previous.PathNames)}
+	c := &Catalog{env: previous.env, config: cfg, PathNames: slices.Clone(previous.PathNames)}
 	c.Revision, c.inputRevisions = previous.Revision+1, map[PathID]int{}
 	maps.Copy(c.inputRevisions, previous.inputRevisions)
 	for _, path := range cfg.Paths {
@@ -107,6 +109,19 @@ func (c *Catalog) findTable(key []byte) (*tableEntry, error) {
 		return nil, err
 	}
 	return &c.tables[table.Index], nil
+}
+
+// findReadTable is findTable, but returns a refusal while the cluster can have tables that c lacks.
+func (c *Catalog) findReadTable(key []byte) (*tableEntry, error) {
+	table, err := c.findTable(key)
+	switch {
+	case err == nil:
+	case c.env.AwaitsSettings.Load():
+		err = NewRefusal(lookup.CodeUnavailable, "settings not confirmed, and under the cache's own: "+err.Error())
+	case c.config.Restore.IsRunning || c.env.Config.Load().Restore.IsRunning:
+		err = NewRefusal(lookup.CodeUnavailable, config.RestoringReason)
+	}
+	return table, err
 }
 
 // findPathTable returns a table of item's path, or nil for an invalid key. Comparing IDs is faster than findTable.

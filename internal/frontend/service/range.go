@@ -29,7 +29,7 @@ func (s *Service) describePages(table *tableEntry) paging.Table {
 func (s *Service) ResolvePage(
 	catalog *Catalog, principal *security.Principal, query *paging.Query, floors *Floors, buffer []byte,
 ) (request PageRequest, err error) {
-	if request.table, err = catalog.findTable(query.Prefix); err != nil {
+	if request.table, err = catalog.findReadTable(query.Prefix); err != nil {
 		return request, err
 	}
 	if err := principal.CheckRead(request.table.definition); err != nil {

@@ -59,7 +59,7 @@ func (r *Read) AddKeys(principal *security.Principal, keys [][]byte, floors *Flo
 	var route Route
 	for i, key := range keys {
 		if table == nil || !table.keyPrefix.HasKey(key) {
-			if table, err = r.Catalog.findTable(key); err != nil {
+			if table, err = r.Catalog.findReadTable(key); err != nil {
 				return err
 			}
 			if err := principal.CheckRead(table.definition); err != nil {
@@ -94,7 +94,7 @@ func (s *Service) BindItems(principal *security.Principal, items []lookup.Item, 
 	for i := range items {
 		item := &items[i]
 		if table == nil || !table.keyPrefix.HasKey(item.Key) {
-			if table, err = catalog.findTable(item.Key); err == nil {
+			if table, err = catalog.findReadTable(item.Key); err == nil {
 				err = principal.CheckRead(table.definition)
 			}
 		}
@@ -109,6 +109,8 @@ func (s *Service) BindItems(principal *security.Principal, items []lookup.Item, 
 			item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
 			if _, isDenied := errors.AsType[*security.DeniedError](err); isDenied {
 				item.Code = lookup.CodeUnauthorized
+			} else if refusal, isRefused := errors.AsType[*Failure](err); isRefused {
+				item.RefuseWithCode(refusal.Refusal, refusal.Message)
 			}
 		}
 	}

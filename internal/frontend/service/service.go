@@ -37,7 +37,7 @@ type Service struct {
 // New returns the Service of the cache with env.
 func New(env *environment.Environment, reader lookup.Reader, committer commit.Committer) *Service {
 	s := &Service{Env: env, Reader: reader, Committer: committer}
-	s.catalog.Store(&Catalog{})
+	s.catalog.Store(&Catalog{env: env})
 	s.SlowLog.SetThreshold(defaultSlowThreshold)
 	s.histograms = newHistogramCollector(s)
 	env.Metrics.MustRegister(s.histograms)

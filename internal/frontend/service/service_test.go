@@ -52,6 +52,23 @@ func TestWriteFloorsReachViews(t *testing.T) {
 	}
 }
 
+func TestUnknownTableIsRefusedWhileTheConfigurationCanLackIt(t *testing.T) {
+	s, _ := newTestService(t)
+	readUnknownTable := func() ErrorCode {
+		read := &Read{}
+		s.BeginRead(read)
+		return ClassifyError(read.AddKeys(nil, [][]byte{[]byte("shelf:a")}, &Floors{})).Code
+	}
+	require.Equal(t, CodeInvalid, readUnknownTable())
+	s.Env.AwaitsSettings.Store(true)
+	require.Equal(t, CodeStale, readUnknownTable())
+	s.Env.AwaitsSettings.Store(false)
+	restoring := *config.Default()
+	restoring.Restore.IsRunning = true
+	s.Env.Config.Store(&restoring)
+	require.Equal(t, CodeStale, readUnknownTable())
+}
+
 func TestKeysAreBoundToTheirDefinition(t *testing.T) {
 	s, _ := newTestService(t)
 	s.Env.Config.Store(testenv.NewConfigWithView(t, "order"))

@@ -65,7 +65,9 @@ func (c *Cache) planWatch(
 	}
 	for i, target := range request.Targets {
 		table, err := current.config.ResolveKey(target.Key)
-		if err == nil {
+		if err != nil && current.config.Restore.IsRunning {
+			continue // The backup's configuration can have the table.
+		} else if err == nil {
 			err = authorize(table)
 		}
 		if err == nil {
@@ -76,7 +78,9 @@ func (c *Cache) planWatch(
 			return nil, &rowwatch.TargetError{Index: i, Err: err}
 		}
 	}
-	p.limits = p.routes[0].Path.Limits.TightenBudget(request.Budget)
+	if len(p.routes) > 0 {
+		p.limits = p.routes[0].Path.Limits.TightenBudget(request.Budget)
+	}
 	for _, route := range p.routes {
 		p.limits = p.limits.Intersect(route.Path.Limits)
 	}
