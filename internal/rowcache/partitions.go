@@ -57,6 +57,18 @@ func (d *Dataset) DropPartitions() {
 
 // CopyPartition answers request from a complete partition.
 func (d *Dataset) CopyPartition(request partition.Request) (*partition.Transfer, error) {
+	return new(PartitionCopier).CopyPartition(d, request)
+}
+
+// PartitionCopier reuses its memory, so each result is valid until the next call. Its zero value is ready for use.
+type PartitionCopier struct {
+	snapshot partition.Snapshot
+	transfer partition.Transfer
+}
+
+// CopyPartition is Dataset.CopyPartition.
+func (c *PartitionCopier) CopyPartition(d *Dataset, request partition.Request) (*partition.Transfer, error) {
+	snapshot, transfer := &c.snapshot, &c.transfer
 	d.store.Lock()
 	rows, position, statuses := d.findRows([]byte(request.Prefix)), d.window.through, d.getStatuses()
 	status := statuses.tables[string(keyspace.GetTable([]byte(request.Prefix)))]
@@ -64,11 +76,12 @@ func (d *Dataset) CopyPartition(request partition.Request) (*partition.Transfer,
 		d.store.Unlock()
 		return nil, fmt.Errorf("partition=%.80q is not complete and current here", request.Prefix)
 	}
-	snapshot, transfer := rows.CopySnapshot(), &partition.Transfer{
-		Index: position, Lineage: d.Tracker.GetLineage().EncodeRange(position, position),
-		BlockedViews: statuses.streamed.views.ComputeUnion(statuses.reported.views),
-	}
+	snapshot.CopyFrom(rows)
+	lineage := d.Tracker.GetLineage().EncodeRange(position, position)
+	blockedViews := statuses.streamed.views.ComputeUnion(statuses.reported.views)
 	d.store.Unlock()
+	transfer.Reset(snapshot.GetBytes())
+	transfer.Index, transfer.Lineage, transfer.BlockedViews = position, lineage, blockedViews
 	absentFrom := snapshot.AbsentFrom
 	for row := range snapshot.IterateRows {
 		if resolved := *row; !row.IsDeleted && resolved.Resolve(status.row) {

@@ -37,9 +37,10 @@ func WritePartitionFile(
 	buffer := codec.AppendBytes(codec.AppendUint(nil, partitionFileFormat), header.ClusterID)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, header.Position), header.ByteCount)
 	_, err := records.WriteRecord(buffer)
+	var copier rowcache.PartitionCopier
 	for i := 0; i < len(partitions) && err == nil; i++ {
 		request := partition.Request{Prefix: partitions[i].Prefix, MaxBytes: partition.MaxBytes}
-		if transfer, copyErr := d.CopyPartition(request); copyErr == nil {
+		if transfer, copyErr := copier.CopyPartition(d, request); copyErr == nil {
 			buffer = codec.AppendUint(codec.AppendBytes(buffer[:0], request.Prefix), math.Float64bits(partitions[i].Score))
 			buffer = transfer.AppendTo(buffer)
 			_, err = records.WriteRecord(buffer)

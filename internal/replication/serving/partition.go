@@ -112,7 +112,8 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 	if !isSupported || dataset.GetTracker().Load().Position == 0 {
 		return nil, fmt.Errorf("the node cannot read partition=%.80q", prefix)
 	}
-	minBytes := (partitioned.EstimatePrefixBytes(prefix) - estimateSlackBytes) / estimateDivisor
+	estimatedBytes := partitioned.EstimatePrefixBytes(prefix)
+	minBytes := (estimatedBytes - estimateSlackBytes) / estimateDivisor
 	if minBytes > request.MaxBytes {
 		return &partition.Transfer{ExcessBytes: min(minBytes, 2*partition.MaxBytes)}, nil
 	}
@@ -130,6 +131,7 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 		return nil, err
 	}
 	lineage, transfer := dataset.GetTracker().GetLineage(), &partition.Transfer{}
+	transfer.Reset(min(estimatedBytes, request.MaxBytes))
 	addRow := func(key, value []byte, version freshness.CommitIndex) bool {
 		if !bytes.HasPrefix(key, prefix) {
 			position := slices.IndexFunc(group.keys, func(other []byte) bool { return bytes.Equal(other, key) })

@@ -16,8 +16,8 @@ const (
 	// times their cost.
 	minCheckpointInterval   = 10 * time.Second
 	checkpointDelayPerEntry = 50 * time.Microsecond
-	// The checkpoint of a larger cache would delay the reads of a sole scheduler thread.
-	maxLightCheckpointBytes = 1 << 20
+	// A larger checkpoint would delay the reads of a sole scheduler thread by over a millisecond.
+	maxLightCheckpointBytes, maxLightCheckpointEntryCount = 1 << 20, 16 << 10
 	// A checkpoint is due once 1/checkpointChangeDivisor of the entries are new, or a partition is.
 	checkpointChangeDivisor = 10
 	// scanPartEntryCount bounds how long a scan holds the store's lock, to about 0.1 ms.
@@ -74,9 +74,6 @@ type checkpointer struct {
 // saveCheckpoint does nothing while the entries have hardly changed. It returns the delay before the next call.
 func (p *checkpointer) saveCheckpoint(ctx context.Context) time.Duration {
 	env, current := p.cache.env, p.cache.layout.Load()
-	if current.store.GetStatistics().ResidentBytes > maxLightCheckpointBytes {
-		threads.Expand()
-	}
 	if err := p.partitions.savePartitions(current.getBaseDataset()); err != nil {
 		env.Logger.Warn("cannot save the partitions, so a restart will load them from the replicas", "error", err)
 	}
@@ -86,6 +83,9 @@ func (p *checkpointer) saveCheckpoint(ctx context.Context) time.Duration {
 		statistics.PartitionCount == p.saved.PartitionCount &&
 		statistics.DroppedPartitionCount == p.saved.DroppedPartitionCount {
 		return minCheckpointInterval
+	}
+	if statistics.EntryCount > maxLightCheckpointEntryCount {
+		threads.Expand()
 	}
 	encoded := current.listHotKeys(keyspace.AllSlots).Encode()
 	for _, node := range current.listCheckpointNodes() {

@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/replication/hotkeys"
 	"github.com/betterfield/freshpath/internal/rowcache/partition"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
@@ -87,6 +88,9 @@ func (s *partitionSaver) savePartitions(d *dataset) error {
 		return nil
 	}
 	s.saved, s.isPrefixSaved, s.replayBytes = header, isPrefixSaved, 0
+	if header.ByteCount > maxLightCheckpointBytes {
+		threads.Expand()
+	}
 	path := d.cache.getPartitionFilePath()
 	file, err := env.FileSystem.Create(path+atomicfile.TemporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -79,7 +79,8 @@ func TestRowsMatchModel(t *testing.T) {
 				t.Fatalf("seed=%d index=%d key=%s entry=%+v, last change=%d", seed, index, key, entry, lastChanges[key])
 			}
 		}
-		snapshot := current.Load().CopySnapshot()
+		var snapshot Snapshot
+		snapshot.CopyFrom(current.Load())
 		absentFrom := snapshot.AbsentFrom
 		var keys []string
 		var size Size

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -55,6 +56,11 @@ type Transfer struct {
 	BlockedViews *keyspace.ViewSet
 	Size         Size
 	encodedRows  []byte
+}
+
+// Reset empties t, and gives it memory for about byteCount bytes of rows. It overwrites the earlier rows.
+func (t *Transfer) Reset(byteCount int) {
+	*t = Transfer{encodedRows: slices.Grow(t.encodedRows[:0], byteCount)}
 }
 
 // AddRow adds a value whose key t does not have yet.
