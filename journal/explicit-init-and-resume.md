@@ -50,3 +50,5 @@ Both extended models first failed:
 **Cost.** One deployment step. A growable source of one or two needs an operator after a reboot, and a sole voter after any stop of over 4 s, or 1 s on loopback.
 
 **The reproductions of earlier releases** needed [this change of their set-up](explicit-init-and-resume.diff). It confirms every wait, also by mistake, so they still test the other checks.
+The diff also has their set-up for the new restore, typed views, sorted imports, a cache's reserved address space, and reloads, which `ADD COLUMN` now causes only with a rewrite.
+With those last three changes, the scripts on a reload's deadlock, its failed loader and its TOAST row, on reads of `card`, and on an interrupted import still show their bugs on a95a575.
