@@ -216,11 +216,12 @@ func (s *schedule) restoreOldDisk(random *rand.Rand, hold func()) {
 		s.diskMutex.Lock()
 		defer s.diskMutex.Unlock()
 		s.injectFault("kill %s", target.Name)
+		// A node that was just wiped may not have created its directory yet.
+		assert.NoError(s.t, os.MkdirAll(from, 0o700))
 		assert.NoError(s.t, os.RemoveAll(to))
 		assert.NoError(s.t, os.CopyFS(to, os.DirFS(from)))
 		s.injectFault("restart %s", target.Name)
 	}
-	assert.NoError(s.t, os.MkdirAll(target.DataDirectory, 0o700))
 	replaceDirectory(target.DataDirectory, backup)
 	hold()
 	s.t.Logf("restoring an old copy of node=%s", target.Name)
