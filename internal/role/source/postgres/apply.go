@@ -40,6 +40,9 @@ func (d *decoder) commitTransaction(ctx context.Context, t *transaction, id comm
 		}
 	}
 	index, tablesVersion := d.beginCommit(id, end, t.messageCount > 0), d.tablesVersion
+	for _, r := range t.unknownLeaves {
+		d.unknownLeafChanges = append(d.unknownLeafChanges, unknownLeafChange{relation: r, commit: id})
+	}
 	err := d.applyLogs(index, t.logs)
 	if err == nil && t.patch != nil && hasSystemRows && len(t.logs) == 1 {
 		err = d.applyPatch(index, t.patch)

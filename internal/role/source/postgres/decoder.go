@@ -141,7 +141,9 @@ func (d *decoder) visitBindings(
 	if r == nil {
 		return fmt.Errorf("the server has not described the relation with oid=%d", relationID)
 	}
-	for _, b := range d.listBindings(r) {
+	bindings := d.listBindings(r)
+	d.current.noteUnknownLeaf(r)
+	for _, b := range bindings {
 		if index < b.startIndex || index >= b.endIndex {
 			continue
 		}

@@ -27,6 +27,8 @@ type gate struct {
 	heartbeatRequests chan struct{}
 	// reloadCauses asks the next heartbeat to replace loads, by token.
 	reloadCauses *watch.Value[map[string]string]
+	// unrevisedTables asks it for a new Revision of each table, by name.
+	unrevisedTables atomic.Pointer[map[string]bool]
 	// hasWatermark says that the stream has reached a heartbeat of this session, and so every expected commit.
 	hasWatermark atomic.Bool
 	// expected holds the published commits that the stream has yet to contain.
@@ -37,10 +39,11 @@ type gate struct {
 	pendingCommits []pendingCommit
 	state          checkpoint
 	tableStates    map[string]*tableState
-	// Before pending is published, acknowledged must reach requiredLSN, see pendingXIDs, and resolve reloadHints.
-	requiredLSN pglogrepl.LSN
-	pendingXIDs []uint32
-	reloadHints []reloadHint
+	// Before pending is published, acknowledged must reach requiredLSN, see pendingXIDs, and resolve the others.
+	requiredLSN        pglogrepl.LSN
+	pendingXIDs        []uint32
+	reloadHints        []reloadHint
+	unknownLeafChanges []unknownLeafChange
 	// statuses holds the status row of each table.
 	statuses map[string]*statusRow
 }
@@ -66,6 +69,8 @@ type acknowledgement struct {
 	// records are committed, and describe the catalog at version, which was read after the heartbeat's commit.
 	version catalog.Version
 	records map[string]*record
+	// revisions holds the last answer to gate.unrevisedTables for each table.
+	revisions map[string]revision
 	// hasChallenge says that the state table holds a challenge without an answer.
 	hasChallenge bool
 }
@@ -175,7 +180,11 @@ func (g *gate) waitForAcknowledgement(ctx context.Context) (map[string]*record, 
 		hasQuorum := acknowledged.lsn >= g.requiredLSN
 		if hasQuorum && !slices.ContainsFunc(g.pendingXIDs, acknowledged.version.IsHidden) {
 			causes := g.findReloadCauses(acknowledged.records)
-			if len(causes) == 0 {
+			if unrevised, err := g.findUnrevisedTables(ctx, acknowledged); err != nil {
+				return nil, err
+			} else if len(unrevised) > 0 {
+				g.unrevisedTables.Store(new(unrevised))
+			} else if len(causes) == 0 {
 				return acknowledged.records, nil
 			}
 			g.reloadCauses.Store(causes)
@@ -222,6 +231,7 @@ func (g *gate) publishPending(ctx context.Context) error {
 		return err
 	}
 	g.pending, g.pendingCommits, g.pendingXIDs, g.reloadHints = nil, g.pendingCommits[:0], g.pendingXIDs[:0], nil
+	g.unknownLeafChanges = nil
 	g.checkpoint.Store(&state)
 	if !maps.Equal(g.tables.Load(), g.tableStates) {
 		g.tables.Store(g.tableStates)

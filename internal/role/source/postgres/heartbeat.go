@@ -57,12 +57,16 @@ func (s *session) commitHeartbeat(ctx context.Context, inspected *catalog.Catalo
 // sendHeartbeats commits one heartbeat at a time.
 func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
 	var measuredAt, loweredAt time.Time
+	var revisions map[string]revision
 	r, inspected := &reconciler{session: s}, s.catalog
 	for {
 		sentAt, isVerified := time.Now(), s.isVerified || g.hasWatermark.Load()
 		acknowledged, err := s.commitHeartbeat(ctx, inspected, isVerified)
 		if err != nil {
 			return err
+		}
+		if r.unrevisedTables = nil; g.unrevisedTables.Load() != nil {
+			r.unrevisedTables = *g.unrevisedTables.Swap(nil)
 		}
 		if causes := g.reloadCauses.Load(); r.needsReconciling(&acknowledged.version, causes) {
 			r.hasChangedCatalog = r.agreed == nil || !r.agreed.catalog.Version.HasSameCatalog(&acknowledged.version)
@@ -71,7 +75,11 @@ func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
 			}
 			acknowledged.version, inspected = r.agreed.catalog.Version, r.agreed.catalog
 		}
-		acknowledged.records = r.agreed.records
+		for table := range r.unrevisedTables {
+			revisions = copyMap(revisions)
+			revisions[table] = revision{lsn: acknowledged.lsn, version: acknowledged.version}
+		}
+		acknowledged.records, acknowledged.revisions = r.agreed.records, revisions
 		g.acknowledged.Store(acknowledged)
 		if acknowledged.hasChallenge && isVerified {
 			if err := s.answerChallenge(ctx); err != nil {

@@ -75,6 +75,8 @@ type reconciler struct {
 	hasChangedCatalog bool
 	// isForSnapshot starts every table anew, as loaded, because a snapshot of all of them follows.
 	isForSnapshot bool
+	// unrevisedTables get a new Revision, or else a new load.
+	unrevisedTables map[string]bool
 }
 
 // needsReconciling reports whether the agreement is outdated at version, or has a load that reloadCauses ends.
@@ -87,7 +89,7 @@ func (r *reconciler) needsReconciling(seen *catalog.Version, reloadCauses map[st
 			return true
 		}
 	}
-	return false
+	return len(r.unrevisedTables) > 0
 }
 
 func (r *reconciler) mayExtendRecords() bool {
@@ -230,9 +232,16 @@ func (r *reconciler) planRecords(
 	planned := map[string]record{}
 	for table, previous := range a.records {
 		cause := cmp.Or(reloadCauses[previous.getToken()], labelCauses[table])
-		if planned[table], err = r.planRecord(ctx, a, table, cause); err != nil {
-			return nil, err
+		if r.unrevisedTables[table] && !a.isExtended {
+			cause = cmp.Or(cause, unknownLeafCause)
 		}
+		next, err := r.planRecord(ctx, a, table, cause)
+		if err != nil {
+			return nil, err
+		} else if r.unrevisedTables[table] && a.isExtended && next.Token == previous.getToken() {
+			next.Revision++
+		}
+		planned[table] = next
 	}
 	return planned, nil
 }

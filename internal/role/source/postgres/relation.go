@@ -21,9 +21,12 @@ type relation struct {
 	*pglogrepl.RelationMessage
 	// number is the position of the message among those of the stream.
 	number int
-	// bindings are valid while tablesVersion is that of the decoder.
-	bindings      []*binding
-	tablesVersion int
+	// bindings and possibleParents are valid while tablesVersion is that of the decoder.
+	bindings        []*binding
+	possibleParents []*tableState
+	tablesVersion   int
+	// isOfOtherTable is a result of catalog.OtherPublishedTableSQL. An ATTACH PARTITION causes a new message.
+	isOfOtherTable bool
 }
 
 // binding reads the rows of one base table from the tuples of a relation.
@@ -63,6 +66,7 @@ func (d *decoder) listBindings(r *relation) []*binding {
 	}
 	r.bindings, r.tablesVersion = nil, d.tablesVersion
 	tables := append(slices.Collect(maps.Values(d.tableStates)), d.systemTable)
+	r.possibleParents = r.listPossibleParents(tables, d.encoding)
 	for _, table := range d.tableStates {
 		if earlier := table.newEarlierState(); earlier != nil {
 			tables = append(tables, earlier)

@@ -21,6 +21,8 @@ type transaction struct {
 	runs []subtransactionRun
 	// relations are the layouts that blocks have announced. Other transactions use them only after this one's commit.
 	relations map[uint32]*relation
+	// unknownLeaves are the changed relations with possibleParents.
+	unknownLeaves []*relation
 
 	// hasOwnMessage says that a connector has emitted a message. patch is set if that is one.
 	hasOwnMessage bool

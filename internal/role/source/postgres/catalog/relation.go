@@ -29,6 +29,14 @@ const otherSubscriberSQL = `SELECT format('publication %I', pubname) FROM pg_pub
 		OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = (SELECT relnamespace FROM pg_class WHERE oid = published.id))))
 	UNION ALL SELECT format('slot %I', slot_name) FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput' ORDER BY 1 LIMIT 1`
 
+// OtherPublishedTableSQL selects whether the publication $2 has the relation $1, which is below none of the tables $3.
+const OtherPublishedTableSQL = `SELECT NOT bool_or(id = ANY ($3::oid[])) AND bool_or(
+		EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = id)
+		OR EXISTS (SELECT FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid
+			WHERE pnpubid = p.oid AND c.oid = id))
+	FROM (SELECT $1::oid UNION SELECT relid::oid FROM pg_partition_ancestors($1::oid)) AS ancestors (id)
+	LEFT JOIN pg_publication p ON pubname = $2`
+
 // attributesSQL selects the columns of the table m, and their types if it is the mapped table c. PostgreSQL 18 sets
 // attnotnull for a constraint that is NOT VALID too.
 const attributesSQL = `SELECT json_agg(json_build_object('name', attname, 'number', attnum, 'version', a.xmin, 'generated', attgenerated,

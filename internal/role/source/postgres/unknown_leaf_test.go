@@ -1,0 +1,73 @@
+package postgres
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
+	"github.com/betterfield/freshpath/internal/protocol/version"
+)
+
+func TestShortLivedPartitionOutdatesItsTable(t *testing.T) {
+	t.Parallel()
+	const addSQL = "CREATE TABLE two PARTITION OF prices FOR VALUES IN (2);"
+	for name, test := range map[string]struct {
+		clusterVersion      version.Cluster
+		beginSQL, endSQL    string
+		expectedReloadCount int
+	}{
+		"dropped":   {beginSQL: addSQL, endSQL: "DROP TABLE two"},
+		"truncated": {beginSQL: addSQL, endSQL: "TRUNCATE two"},
+		"attached again": {
+			beginSQL: "ALTER TABLE prices ATTACH PARTITION detached FOR VALUES IN (2);",
+			endSQL:   "ALTER TABLE prices DETACH PARTITION detached",
+		},
+		"initial version": {version.Initial, addSQL, "DROP TABLE two", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, partitionedTable+"; CREATE TABLE detached PARTITION OF prices FOR VALUES IN (3)",
+				plainMapping)
+			f.placement.Nodes, f.volatileDisks["a"] = f.placement.Nodes[:1], vfs.NewMem()
+			f.clusterVersion = test.clusterVersion
+			f.applyConfig(f.cfg)
+			c := f.startConnector("a").waitUntilFresh()
+			f.server.Execute("ALTER TABLE prices DETACH PARTITION detached")
+			c.requireRows("price:1", "100")
+			start := c.GetPosition()
+			c.stop()
+			f.server.Execute(test.beginSQL+"INSERT INTO prices VALUES (2, 0); UPDATE prices SET cents = 101",
+				"UPDATE prices SET cents = 102", test.endSQL, "UPDATE prices SET cents = 103")
+			c = f.startConnector("a")
+			c.requireRows("price:1", "103")
+			cause, causes := "", map[string]string{}
+			c.visitChanges(start, func(next change.Change) {
+				if name, _ := keyspace.CutTableStatusKey(next.Key); string(name) == "price" {
+					cause = tablestatus.Decode(next.Value).Cause
+				} else if string(next.Key) == "price:1" {
+					causes[string(next.Value)] = cause
+				}
+			})
+			require.NotEmpty(t, causes["101"])
+			require.NotEmpty(t, causes["102"])
+			require.Equal(t, test.expectedReloadCount, c.countReloads())
+		})
+	}
+}
+
+func TestUnmappedTableWithTheSameColumnsOutdatesNothing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, partitionedTable, plainMapping)
+	f.server.Execute(`CREATE TABLE archive (LIKE prices INCLUDING ALL) PARTITION BY LIST (id);
+		CREATE SCHEMA other; CREATE TABLE other.copy (LIKE prices INCLUDING ALL);
+		ALTER PUBLICATION freshpath ADD TABLE archive, TABLES IN SCHEMA other`)
+	c := f.startConnector("a").waitUntilFresh()
+	start := c.GetPosition()
+	f.server.Execute("CREATE TABLE archived PARTITION OF archive DEFAULT; INSERT INTO archive VALUES (1, 1)",
+		"INSERT INTO other.copy VALUES (1, 1)")
+	c.requireNoRefusal("price", start)
+}
