@@ -54,10 +54,30 @@ func (s *session) commitHeartbeat(ctx context.Context, inspected *catalog.Catalo
 	return &result, s.checkObservations(ctx, observed, result.lsn)
 }
 
+// addRecords completes acknowledged, after it has committed the records that the catalog or g requires.
+func (r *reconciler) addRecords(ctx context.Context, g *gate, acknowledged *acknowledgement) error {
+	r.unrevisedTables = nil
+	if requested := g.unrevisedTables.Swap(nil); requested != nil {
+		r.unrevisedTables = *requested
+	}
+	if causes := g.reloadCauses.Load(); r.needsReconciling(&acknowledged.version, causes) {
+		r.hasChangedCatalog = r.agreed == nil || !r.agreed.catalog.Version.HasSameCatalog(&acknowledged.version)
+		if err := r.reconcileRecords(ctx, causes); err != nil {
+			return err
+		}
+		acknowledged.version = r.agreed.catalog.Version
+	}
+	acknowledged.records, acknowledged.revisions = r.agreed.records, g.acknowledged.Load().revisions
+	for table := range r.unrevisedTables {
+		acknowledged.revisions = copyMap(acknowledged.revisions)
+		acknowledged.revisions[table] = revision{lsn: acknowledged.lsn, version: acknowledged.version}
+	}
+	return nil
+}
+
 // sendHeartbeats commits one heartbeat at a time.
 func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
 	var measuredAt, loweredAt time.Time
-	var revisions map[string]revision
 	r, inspected := &reconciler{session: s}, s.catalog
 	for {
 		sentAt, isVerified := time.Now(), s.isVerified || g.hasWatermark.Load()
@@ -65,21 +85,10 @@ func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
 		if err != nil {
 			return err
 		}
-		if r.unrevisedTables = nil; g.unrevisedTables.Load() != nil {
-			r.unrevisedTables = *g.unrevisedTables.Swap(nil)
+		if err := r.addRecords(ctx, g, acknowledged); err != nil {
+			return err
 		}
-		if causes := g.reloadCauses.Load(); r.needsReconciling(&acknowledged.version, causes) {
-			r.hasChangedCatalog = r.agreed == nil || !r.agreed.catalog.Version.HasSameCatalog(&acknowledged.version)
-			if err := r.reconcileRecords(ctx, causes); err != nil {
-				return err
-			}
-			acknowledged.version, inspected = r.agreed.catalog.Version, r.agreed.catalog
-		}
-		for table := range r.unrevisedTables {
-			revisions = copyMap(revisions)
-			revisions[table] = revision{lsn: acknowledged.lsn, version: acknowledged.version}
-		}
-		acknowledged.records, acknowledged.revisions = r.agreed.records, revisions
+		inspected = r.agreed.catalog
 		g.acknowledged.Store(acknowledged)
 		if acknowledged.hasChallenge && isVerified {
 			if err := s.answerChallenge(ctx); err != nil {
