@@ -38,6 +38,8 @@ type NodeType struct {
 	HoldsStrings, IsText bool
 	// IsQuoted marks a number or a boolean that is stored as a string, and IsSpan a placeholder of several key parts.
 	IsQuoted, IsSpan bool
+	// IsAnyJSON says that only the row tells the JSON type.
+	IsAnyJSON bool
 }
 
 // DescribeNode reports whether node is a compiled node of e. One within a variable is not.
@@ -50,7 +52,7 @@ func (e *TypedExpression) DescribeNode(node ast.Node) (_ NodeType, isCompiled bo
 	return NodeType{
 		SQLName: t.sqlName, Collation: t.collation, Scalar: t.scalar, Escape: t.escape, IsVariable: compiled.variable != nil,
 		HoldsStrings: t.getJSONTypes()&(typeString|typeArray|typeObject) != 0, IsText: t.isText(),
-		IsQuoted: t.isQuoted, IsSpan: t.span != nil,
+		IsQuoted: t.isQuoted, IsSpan: t.span != nil, IsAnyJSON: t.kind == kindJSON,
 	}, true
 }
 

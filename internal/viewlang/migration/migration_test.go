@@ -86,6 +86,7 @@ func TestViewWithoutOneSafeRepairKeepsItsMistake(t *testing.T) {
 		"row.state < 'sent'":                    "enum",
 		"row.email == 'a@example.com'":          "citext",
 		"row.price == '0'":                      "money",
+		"row.details.seller == id":              "declare its type",
 		"row.day > '2027-03'":                   "is not a date",
 		"row.label < 'b'":                       "collate",
 		"row.title < 'b'":                       "collate",

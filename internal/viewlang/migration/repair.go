@@ -142,8 +142,8 @@ func (m *migrator) repairOperand(e *viewlang.TypedExpression, mistake viewlang.M
 		isTextual = isTextual ||
 			!slices.ContainsFunc(literals, func(text string) bool { return !isOnlySpelling(operandType, text) })
 	} else {
-		// A key part was a string, and so was a date or a uuid.
-		isString := operandType.IsQuoted || operandType.Scalar != 0
+		// A key part was a string, and so was a date or a uuid. A JSON number never equalled its text.
+		isString := operandType.IsQuoted && !otherType.IsAnyJSON || operandType.Scalar != 0
 		isTextual = isTextual || isString && otherType.IsVariable && otherType.HoldsStrings && otherType.Scalar == 0
 	}
 	if isTextual {
