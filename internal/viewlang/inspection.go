@@ -22,6 +22,8 @@ type TypedExpression struct {
 	// text. The join encodes it with JoinedEscape.
 	IsJoinedValue bool
 	JoinedEscape  keyformat.Format
+	// PrecedesSpan says that a later placeholder of the join stands for several parts, and that this one could instead.
+	PrecedesSpan bool
 
 	programs map[ast.Node]*program
 }
@@ -56,6 +58,23 @@ func (e *TypedExpression) DescribeNode(node ast.Node) (_ NodeType, isCompiled bo
 	}, true
 }
 
+// CanBindText is false only if node, of e, is a placeholder of `from` that has text in no key.
+func (d *Definition) CanBindText(e *TypedExpression, node *ast.IdentifierNode, text string) bool {
+	from, compiled := d.from, e.programs[node]
+	index := slices.Index(from.placeholders, node.Value)
+	if index < 0 || compiled == nil {
+		return true
+	}
+	t := compiled.valueType
+	if from.tagEnds == nil {
+		return t.span == nil ||
+			strings.HasPrefix(text, t.span.literals[0]) && strings.HasSuffix(text, t.span.literals[len(t.span.parts)])
+	}
+	separator := from.literals[index+1]
+	return index == len(from.placeholders)-1 || from.tagEnds[index] != "" || !t.isText() && t.span == nil ||
+		!t.canContain(separator[0]) || !strings.Contains(text, separator)
+}
+
 // ListExpressions must follow Compile.
 func (d *Definition) ListExpressions() (listed []*TypedExpression) {
 	// The expression follows the first delimiter from offset on.
@@ -80,7 +99,7 @@ func (d *Definition) ListExpressions() (listed []*TypedExpression) {
 			index := slices.IndexFunc(key.parts, func(part keyPart) bool { return slices.Contains(part.values, e) })
 			// A placeholder for several parts has the shared textType.
 			if typed.IsJoinedValue = key != d.key && index >= 0 && key.layout.parts[index] != textType; typed.IsJoinedValue {
-				typed.JoinedEscape = key.layout.parts[index].escape
+				typed.JoinedEscape, typed.PrecedesSpan = key.layout.parts[index].escape, key.parts[index].precedesSpan
 			}
 		}
 	}

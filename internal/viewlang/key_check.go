@@ -136,9 +136,23 @@ func (c *checker) checkJoin(join *Join, input *Schema) {
 				t.isCopied[key.placeholderIndexes[s.placeholderIndex+j]] = false
 			}
 		}
+		part.precedesSpan = layout.precedesSpan(segments[i:])
 		t.parts = append(t.parts, part)
 	}
 	join.Mapping = t.findMapping(d.from)
+}
+
+// precedesSpan reports whether the first of segments is one placeholder for one part, and a later placeholder spans
+// the same separator that follows it. The pattern does not show which of the two stands for several parts.
+func (l *keyLayout) precedesSpan(segments []segment) bool {
+	first := segments[0]
+	if first.span != nil || first.pieces != nil || l.literals[first.partIndex+1] == "" {
+		return false
+	}
+	isSeparator := func(literal string) bool { return strings.HasPrefix(literal, l.literals[first.partIndex+1][:1]) }
+	return slices.ContainsFunc(segments, func(s segment) bool {
+		return s.getPartCount() > 1 && slices.ContainsFunc(s.span.literals[1:len(s.span.parts)], isSeparator)
+	})
 }
 
 // collapseSpans returns a layout with one part for each of segments.
@@ -186,7 +200,13 @@ func (c *checker) checkJoinedPart(s segment, values []*expression, target *value
 		}
 		c.addMistake(mistake)
 	case !isOwnRow:
-		c.reportResult(value, checkJoinedTypes(value.valueType, target))
+		if err := checkJoinedTypes(value.valueType, target); err != nil {
+			mistake := value.newMistake(value.tree, err)
+			mistake.addRepair(value.tree, value.valueType)
+			// keyText() is no repair: the join would compile, and miss rows that SQL finds.
+			mistake.Operand, mistake.Function = nil, ""
+			c.addMistake(mistake)
+		}
 	}
 	return keyPart{values: values[:1], isVerbatim: value.valueType.hasKeyTextOf(target) &&
 		(target.paddedLength == 0 || value.program == nil && value.usesOnlyKeyParts())}

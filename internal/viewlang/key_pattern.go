@@ -118,10 +118,14 @@ func (c *checker) bindSubstrings(layout *keyLayout) {
 	isAfterDividedScalar := false
 	for i, bound := range c.placeholders {
 		t, separator := bound.valueType, pattern.literals[i+1]
-		isAfterDividedScalar = isAfterDividedScalar ||
-			i+1 < len(c.placeholders) && t.kind == kindScalar && t.canContain(separator[0])
+		isDividedScalar := func(part *valueType) bool {
+			return i+1 < len(c.placeholders) && part.kind == kindScalar && part.canContain(separator[0])
+		}
+		isAfterDividedScalar = isAfterDividedScalar || isDividedScalar(t)
 		if pattern.tagEnds = append(pattern.tagEnds, findTagEnd(t.span)); isAfterDividedScalar {
 			t = t.getSubstringType()
+		} else if t.span != nil && pattern.tagEnds[i] == "" {
+			isAfterDividedScalar = slices.ContainsFunc(t.span.parts, isDividedScalar)
 		}
 		c.placeholders[i] = boundPlaceholder{valueType: t, partIndex: i}
 	}

@@ -34,6 +34,8 @@ type keyPart struct {
 	pieces []string
 	// isVerbatim says that the text of the only value needs no conversion.
 	isVerbatim bool
+	// precedesSpan is the result of keyLayout.precedesSpan.
+	precedesSpan bool
 }
 
 // render appends the key for the rows that are bound in evaluator. After an error it has appended the

@@ -41,10 +41,10 @@ func (d *editor) replaceLiteral(e *viewlang.TypedExpression, literal *ast.String
 	}
 }
 
-func (d *editor) wrapInCall(e *viewlang.TypedExpression, node ast.Node, function string) {
+func (d *editor) wrapInCall(e *viewlang.TypedExpression, node ast.Node, functions ...string) {
 	from, to := findExtent(e.Source, node)
-	d.replaceRange(e, node, from, from, function+"(")
-	d.replaceRange(e, node, to, to, ")")
+	d.replaceRange(e, node, from, from, strings.Join(functions, "(")+"(")
+	d.replaceRange(e, node, to, to, strings.Repeat(")", len(functions)))
 }
 
 // applyEdits returns their number.

@@ -66,6 +66,7 @@ type escapeRewriter struct {
 func rewriteEscapes(edits *editor, e *viewlang.TypedExpression) error {
 	r := &escapeRewriter{editor: edits, expression: e, flows: map[ast.Node]textFlow{}}
 	result := r.traceText(e.Tree, false)
+	resultType, _ := e.DescribeNode(e.Tree)
 	switch escape := e.JoinedEscape; {
 	case !e.IsJoinedValue:
 		r.resolveFlow(result)
@@ -74,6 +75,10 @@ func rewriteEscapes(edits *editor, e *viewlang.TypedExpression) error {
 		if len(listOperands(e.Tree)) > 0 {
 			r.wrapInCall(e, e.Tree, keyTextFunction)
 		}
+	case e.PrecedesSpan && resultType.HoldsStrings && resultType.Scalar == 0 && !resultType.IsQuoted &&
+		r.findEscape(result) == keyformat.Plain && getOperator(e.Tree) != keyTextFunction:
+		// A placeholder that could span columns was not encoded. string() passes a JSON number on.
+		r.wrapInCall(e, e.Tree, keyTextFunction, "string")
 	case result.isSliced && !result.isDecoded && escape != keyformat.Plain && r.findEscape(result) == escape &&
 		result.hasLiteral(hasPercent) && !result.hasLiteral(func(text string) bool { return !escape.IsEncoded(text) }):
 		r.keepEscapes(result)

@@ -82,6 +82,10 @@ func MigrateView(field yamlfile.Field, inputs map[string]*viewlang.Schema, table
 			m.addEntry(m.view.Node, "split", "first")
 		}
 	}
+	// On the embedded source, the earlier release served such a view.
+	if len(tables) > 0 && len(m.Mistakes) == 0 {
+		m.reportUnmatchableLiterals()
+	}
 	if m.changeCount > 0 {
 		m.YAML = formatView(m.view)
 	}

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -16,6 +17,7 @@ import (
 )
 
 var (
+	equalityOperators = []string{"==", "!=", "in"}
 	orderingOperators = []string{"<", "<=", ">", ">=", "min", "max"}
 	// moneyText matches an amount as the default locale spells it.
 	moneyText = regexp.MustCompile(`^(\$0\.00|-?\$0\.(0[1-9]|[1-9]\d)|-?\$[1-9]\d{0,2}(,\d{3})*\.\d\d)$`)
@@ -151,6 +153,33 @@ func (m *migrator) repairOperand(e *viewlang.TypedExpression, mistake viewlang.M
 	}
 }
 
+// reportUnmatchableLiterals adds a mistake for each equality of a placeholder with literals that it never has, such as
+// `store == '7'` for {7}. keyText() or `split: first` has made it compile, but its result is the same for every row.
+func (m *migrator) reportUnmatchableLiterals() {
+	for _, e := range m.Definition.ListExpressions() {
+		visitNodes(e.Tree, func(node ast.Node) {
+			if !slices.Contains(equalityOperators, getOperator(node)) {
+				return
+			}
+			operands := listOperands(node)
+			for i, operand := range operands {
+				if getOperator(operand) == keyTextFunction {
+					operand = listOperands(operand)[0]
+				}
+				name, isName := operand.(*ast.IdentifierNode)
+				literals := listLiterals(operands[1-i])
+				if isName && literals != nil && !slices.ContainsFunc(literals, func(text string) bool {
+					return text == "" || m.Definition.CanBindText(e, name, text)
+				}) {
+					m.Mistakes = append(m.Mistakes, viewlang.Mistake{Field: e.Field, Err: fmt.Errorf(
+						"placeholder <%s> is %.80q in no key; give the pattern all the text of its table's keys, "+
+							"without `split: first`", name.Value, literals[0])})
+				}
+			}
+		})
+	}
+}
+
 func (m *migrator) isInSection(e *viewlang.TypedExpression, name string) bool {
 	section := findEntry(m.view.Node, name)
 	return section != nil && slices.Contains(section.Content, e.Field.Node)
@@ -179,7 +208,7 @@ func isOnlySpelling(t viewlang.NodeType, text string) bool {
 
 // repairMoneyEquality compares the text of money with literals that have its only spelling, also as defaults.
 func (m *migrator) repairMoneyEquality(e *viewlang.TypedExpression, node ast.Node) {
-	if !slices.Contains([]string{"==", "!=", "in"}, getOperator(node)) {
+	if !slices.Contains(equalityOperators, getOperator(node)) {
 		return
 	}
 	var columns []ast.Node
