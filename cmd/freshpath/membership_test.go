@@ -133,15 +133,35 @@ func TestMembershipUnderLoad(t *testing.T) {
 		t.Run(fmt.Sprint("gateways=", gatewayCount), func(t *testing.T) {
 			t.Parallel()
 			shape := localcluster.Shape{Sources: 3, Regions: 2, Gateways: gatewayCount, Shards: 1, Replicas: 4, Views: 1, Caches: 2}
+			shape.KeepsHeads = gatewayCount > 0
 			changeMembership(t, shape, workload.Rates{Reads: 5000, Writes: 1000})
 		})
 	}
+}
+
+// replaceAndDropHeads leaves a cluster with gateways and one shard without heads, as a new one is.
+func (c *testCluster) replaceAndDropHeads(run *loadRun) {
+	run.runStep("kill and replace a head", func() {
+		c.requireSuccess("fault kill replica-r2-1")
+		joined, _ := c.joinNode(topology.RoleReplica, "r2", "replica-r2-1")
+		require.True(c.t, joined.IsHead)
+	})
+	run.runStep("drop the heads", func() {
+		placement := c.fetchTopology()
+		for i := range placement.Nodes {
+			placement.Nodes[i].IsHead = false
+		}
+		c.requireSuccess("topology apply " + writeFile(c.t, string(config.FormatTopology(placement))))
+	})
 }
 
 func changeMembership(t *testing.T, shape localcluster.Shape, rates workload.Rates) {
 	cluster := startCluster(t, localcluster.Options{Shape: shape})
 	run := startLoad(t, cluster.GetManifest(), rates)
 	run.runStep("no change", func() { time.Sleep(settleDelay) })
+	if shape.KeepsHeads {
+		cluster.replaceAndDropHeads(run)
+	}
 
 	for _, role := range diagnosis.Roles {
 		if role == topology.RoleGateway && shape.Gateways == 0 {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -160,10 +159,7 @@ func (r *migrationRun) runEvents(executable string) {
 	runSQL("the same beside an open write transaction", "ALTER TABLE stores ADD zone integer", true, map[string]string{"store:1": `{"id":1,"name":"store","city":null,"zone":null}`})
 	require.NoError(r.t, writer.Rollback(r.t.Context()))
 	runSQL("RENAME of a column that a view reads", "ALTER TABLE stores RENAME name TO title", true, map[string]string{"store:1": `{"id":1,"title":"store","city":null,"zone":null}`})
-	poller.WaitUntil(r.t, "the client and the cache had one definition of the view", func() bool {
-		_, err = r.newSession().Get(r.t.Context(), "store_name:1")
-		return err == nil || !strings.Contains(err.Error(), "different configurations")
-	})
+	_, err = r.newSession().Get(r.t.Context(), "store_name:1")
 	assert.Regexp(r.t, `does not fit the types|row has no field "name"`, err)
 
 	runSQL("ADD VALUE, SET STATISTICS, SET DEFAULT and a column GRANT",

@@ -118,12 +118,6 @@ func TestClusterVersionReturnsToASourceThatHasLostIt(t *testing.T) {
 		c.disks["source"], c.disks["head"] = oldDisk, nil
 		c.startRelease(newerVersion, "source", "head", "cache")
 		c.waitForClusterVersion(newerVersion)
-		// The cache redials the head 100 ms after that has rejected it for lack of a cluster ID.
-		session := c.dialSession("cache")
-		require.Eventually(t, func() bool {
-			_, err := session.Get(t.Context(), "price:b")
-			return err == nil
-		}, 150*time.Millisecond, 20*time.Millisecond)
-		c.writePrice(session)
+		c.writePrice(c.dialSession("cache"))
 	})
 }

@@ -35,6 +35,7 @@ import (
 const (
 	testKeyCount   = 64
 	commitInterval = 20 * time.Millisecond
+	healthyAge     = 100 * time.Millisecond
 	// testRetentionBytes holds about 16 s of the fake source's commits.
 	testRetentionBytes = 256 << 10
 )
@@ -124,6 +125,7 @@ type testReplica struct {
 	*Replica
 	cluster *testCluster
 	stop    func()
+	maxAge  time.Duration
 }
 
 // newReplica returns a replica on disk, or on an empty disk if that is nil.
@@ -135,7 +137,7 @@ func (c *testCluster) newReplica(name string, disk vfs.FS) *testReplica {
 	replica, err := New(env)
 	require.NoError(c.T, err)
 	replica.storeSizes = testStoreSizes
-	return &testReplica{Replica: replica, cluster: c}
+	return &testReplica{Replica: replica, cluster: c, maxAge: healthyAge}
 }
 
 func (c *testCluster) startReplica(name string, disk vfs.FS) *testReplica {
@@ -171,13 +173,8 @@ func (r *testReplica) read(floor freshness.CommitIndex, keys ...[]byte) []lookup
 }
 
 // countFreshKeys requires that each answer is the source's state at its as-of, with an age that is
-// not too small while the source runs, and counts those younger than 100 ms. Below a head, a replica gets the first
-// watermark of each 100 ms, so the limit also includes one commitInterval and the transfers.
+// not too small while the source runs, and counts those younger than r.maxAge.
 func (r *testReplica) countFreshKeys() (freshCount int) {
-	maxAge := 100 * time.Millisecond
-	if !r.env.Self.IsHead {
-		maxAge += commitInterval + 10*time.Millisecond
-	}
 	var keys [][]byte
 	for keyIndex := range testKeyCount {
 		keys = append(keys, formatKey(keyIndex))
@@ -193,7 +190,7 @@ func (r *testReplica) countFreshKeys() (freshCount int) {
 		require.Equal(t, version != 0, item.Found)
 		age := item.Moment.ComputeAge(r.cluster.client.Clock.Now())
 		require.GreaterOrEqual(t, age, time.Duration(int(sourcePosition)-int(item.AsOf))*commitInterval)
-		if age < maxAge {
+		if age < r.maxAge {
 			freshCount++
 		}
 	}

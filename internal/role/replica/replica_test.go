@@ -237,15 +237,34 @@ func TestWaitsOutFullDisk(t *testing.T) {
 }
 
 func TestSlotChangeRebuildsBesideOldShard(t *testing.T) {
+	// An idle stream has the first watermark of each interval, which adds one commitInterval and the transfers.
+	const idleAge = freshness.WatermarkInterval + commitInterval + 10*time.Millisecond
+	t.Run("tight", func(t *testing.T) { checkSlotChange(t, freshness.PaceTight, healthyAge) })
+	t.Run("idle", func(t *testing.T) { checkSlotChange(t, freshness.PaceIdle, idleAge) })
+}
+
+func checkSlotChange(t *testing.T, pace freshness.Pace, maxAge time.Duration) {
 	runCluster(t, headsAndShard, func(t *testing.T, c *testCluster) {
 		c.startReplica("head1", nil).waitUntilFresh(time.Second)
 		shard := c.startReplica("shard", nil)
+		shard.maxAge = maxAge
+		// This stands for a cache that follows the replica.
+		requestPace := func() {
+			for _, s := range shard.shards.Load() {
+				if store := s.store.Load(); store != nil {
+					store.GetTracker().RequestPace(pace, shard.env.Clock.Now(), time.Minute)
+				}
+			}
+		}
 		shard.waitUntilFresh(time.Second)
+		requestPace()
+		time.Sleep(time.Second)
 		for _, slots := range []keyspace.SlotRange{keyspace.AllSlots, lowerSlots} {
 			c.Placement = &topology.Map{Nodes: slices.Clone(c.Placement.Nodes)}
 			c.Placement.Nodes[2].Slots = slots
 			shard.env.Topology.Store(c.Placement)
 			for range 500 {
+				requestPace()
 				require.GreaterOrEqual(t, shard.countFreshKeys(), countKeysIn(lowerSlots))
 				time.Sleep(time.Millisecond)
 			}
