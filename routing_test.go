@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -211,13 +212,19 @@ func TestQueueInTheNetworkIsRefusedAtOnceAndEnds(t *testing.T) {
 		const interval = 50 * time.Microsecond
 		var reads sync.WaitGroup
 		var freshCount, refusalCount atomic.Int64
+		var replyTimes []time.Duration
 		for loadStart := time.Now(); time.Since(loadStart) < 8*time.Second; time.Sleep(interval) {
 			reads.Go(func() {
 				startedAt := time.Now()
 				_, err := client.NewSession().Get(context.Background(), "stock:1")
-				switch latency := time.Since(startedAt); {
+				latency, endedAt := time.Since(startedAt), time.Since(loadStart)
+				isFresh := err == nil && latency < 300*time.Millisecond
+				if isFresh && endedAt >= 7*time.Second && endedAt < 8*time.Second {
+					cluster.update(func() { replyTimes = append(replyTimes, endedAt) })
+				}
+				switch {
 				case startedAt.Sub(loadStart) < 7*time.Second:
-				case err == nil && latency < 300*time.Millisecond:
+				case isFresh:
 					freshCount.Add(1)
 				case getRefusalCode(err) == freshpath.RefusalOverloaded && latency == 0:
 					refusalCount.Add(1)
@@ -225,7 +232,12 @@ func TestQueueInTheNetworkIsRefusedAtOnceAndEnds(t *testing.T) {
 			})
 		}
 		reads.Wait()
-		require.Greater(t, freshCount.Load(), int64(9000))
+		// The link delivers about 1,000 replies at once, so their rate is measured from the first delivery to the last.
+		require.NotEmpty(t, replyTimes)
+		first, last := replyTimes[0], replyTimes[len(replyTimes)-1]
+		require.Greater(t, last-first, 750*time.Millisecond)
+		laterReplies := slices.DeleteFunc(replyTimes, func(endedAt time.Duration) bool { return endedAt == first })
+		require.Greater(t, float64(len(laterReplies))/(last-first).Seconds(), 9000.0)
 		require.EqualValues(t, time.Second/interval, freshCount.Load()+refusalCount.Load())
 		_, err := client.NewSession().Get(t.Context(), "stock:1")
 		require.NoError(t, err)

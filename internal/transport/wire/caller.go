@@ -204,6 +204,7 @@ func (c *Caller) takeCallbacks(replies []receivedReply) (awaitsReplies bool) {
 			finishedCount++
 			if call.sentAt != 0 && replies[i].kind != kindDeferredReply {
 				latency.addSample(max(1, now-call.sentAt))
+				c.congestion.recordP20(latency.P20)
 			}
 			replies[i].callback = c.calls.remove(replies[i].id)
 		}

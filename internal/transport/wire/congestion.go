@@ -16,13 +16,24 @@ type congestion struct {
 	// maxOpenCalls applies until endsAt, which each refusal postpones.
 	maxOpenCalls float64
 	endsAt       time.Duration
+	// peakP20 is the highest Latency.P20 since that last fell by more than one step.
+	peakP20 time.Duration
+}
+
+// recordP20 follows each sample. At a constant latency P20 cycles between 75% and 106% of it, and a read sees only its
+// value after a group of replies. That can stay below congestedLatency until the calls time out and give no samples.
+func (c *congestion) recordP20(p20 time.Duration) {
+	if p20 > c.peakP20 || 10*p20 < 7*c.peakP20 {
+		c.peakP20 = p20
+	}
 }
 
 // IsCongested reports whether a new read should be refused without being sent.
 func (c *Caller) IsCongested() bool {
 	const targetLatency = congestedLatency / congestionDivisor
 	// No limit shortens the round trip itself.
-	latency := time.Duration(c.latency.p20.Load() - c.latency.roundTrip.Load())
+	roundTrip := time.Duration(c.latency.roundTrip.Load())
+	latency := time.Duration(c.latency.p20.Load()) - roundTrip
 	if latency < targetLatency/congestionDivisor {
 		return false
 	}
@@ -30,7 +41,7 @@ func (c *Caller) IsCongested() bool {
 	defer c.mutex.Unlock()
 	now := time.Since(c.origin)
 	if now >= c.congestion.endsAt {
-		if latency < congestedLatency {
+		if max(latency, c.congestion.peakP20-roundTrip) < congestedLatency {
 			return false
 		}
 		c.congestion.maxOpenCalls = float64(c.unansweredCount) / congestionDivisor

@@ -17,3 +17,25 @@ func TestRoundTripIsNoCongestion(t *testing.T) {
 	caller.latency.store(Latency{RoundTrip: 200 * time.Millisecond, P20: 205 * time.Millisecond})
 	require.False(t, caller.IsCongested(), "the queue has drained")
 }
+
+func TestCongestionDoesNotDependOnTheSizeOfAGroupOfReplies(t *testing.T) {
+	for replyCount := 200; replyCount < 220; replyCount++ {
+		caller := &Caller{Conn: &Conn{}, origin: time.Now()}
+		caller.unansweredCount = 4 * minCongestedCalls
+		latency := Latency{RoundTrip: time.Millisecond}
+		receiveReplies := func(sample time.Duration) {
+			for range replyCount {
+				latency.addSample(sample)
+				caller.congestion.recordP20(latency.P20)
+			}
+			caller.latency.store(latency)
+		}
+		receiveReplies(congestedLatency * 9 / 10)
+		require.False(t, caller.IsCongested(), "reply_count=%d", replyCount)
+		receiveReplies(congestedLatency * 11 / 10)
+		receiveReplies(congestedLatency / 2)
+		require.False(t, caller.IsCongested(), "reply_count=%d: the queue is draining", replyCount)
+		receiveReplies(congestedLatency * 11 / 10)
+		require.True(t, caller.IsCongested(), "reply_count=%d", replyCount)
+	}
+}
