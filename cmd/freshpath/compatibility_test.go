@@ -18,7 +18,16 @@ import (
 )
 
 // requireReleasedRows checks what scripts/write-release-data has written.
-func requireReleasedRows(t *testing.T, session *freshpath.Session) {
+func requireReleasedRows(t *testing.T, release string, session *freshpath.Session) {
+	if release == "cd0fa5f" {
+		// This stored view reads a member that it does not declare, so it needs its migration.
+		var total freshpath.Result
+		retryUntilSuccess(t, func() (err error) {
+			total, err = session.Get(t.Context(), "total:all")
+			return err
+		})
+		require.Equal(t, `{"units":3}`, string(total.Value))
+	}
 	for i := range 30 {
 		var results []freshpath.Result
 		retryUntilSuccess(t, func() (err error) {
@@ -76,7 +85,7 @@ func TestReleasedDataOpens(t *testing.T) {
 				require.ErrorContains(t, err, "no write access")
 			}
 			session := c.dialSession(t, c.adminToken)
-			requireReleasedRows(t, session)
+			requireReleasedRows(t, release, session)
 			for key, expectedVersion := range releasedVersions[release] {
 				result, err := session.Get(t.Context(), key)
 				require.NoError(t, err)
@@ -96,7 +105,7 @@ func TestReleasedDataOpens(t *testing.T) {
 
 			if hasSettings {
 				restored := restoreSecuredCluster(t, filepath.Join(directory, "rows.backup"))
-				requireReleasedRows(t, restored.dialSession(t, restored.adminToken))
+				requireReleasedRows(t, release, restored.dialSession(t, restored.adminToken))
 			}
 		})
 	}

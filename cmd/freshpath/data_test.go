@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
@@ -21,6 +22,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/rowfile"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
@@ -201,6 +203,25 @@ func TestResumedImportFencesLastTransactionOfKilledRun(t *testing.T) {
 		_, err = client.NewSession().Commit(t.Context(), freshpath.Set("shelf:4999", []byte("late")), id)
 		require.ErrorContains(t, err, "was used by a different transaction")
 	}
+	require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, ""))
+}
+
+// Format 2 counts rows in file order, so its row count would skip other rows today.
+func TestImportSkipsNoRowForACheckpointOfAnEarlierFormat(t *testing.T) {
+	t.Parallel()
+	c, _ := startDataCluster(t, 1, writeFile(t, dataConfig))
+	arguments, expected := writeShelves(t, 5000)
+	c.killAfterProgress("import --rate 20 "+arguments, "imported")
+	fileNames, err := filepath.Glob(filepath.Join(arguments[strings.LastIndex(arguments, " ")+1:], "import-*.json"))
+	require.NoError(t, err)
+	checkpoint, err := (&importCommand{Resume: true}).readCheckpoint(fileNames[0])
+	require.NoError(t, err)
+	for _, formatVersion := range []int{1, 2} {
+		checkpoint.FormatVersion, checkpoint.RowCount = formatVersion, len(expected)-1
+		require.NoError(t, atomicfile.WriteJSON(vfs.Default, fileNames[0], checkpoint))
+		c.requireFailure("import --resume "+arguments, "repeat the import without --resume")
+	}
+	c.requireSuccess("import " + arguments)
 	require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, ""))
 }
 

@@ -98,8 +98,8 @@ func TestReadHonorsTimeout(t *testing.T) {
 
 func TestLowPriorityComesLast(t *testing.T) {
 	runWithAndWithoutGateways(t, func(t *testing.T, gatewayCount int) {
-		// The rate over 5 s has a standard deviation of 14 keys/s, which is half of its distance from the limit.
-		const maxRate, seconds = 3000, 20
+		// The rate of low-priority reads varies by 24 keys/s between windows, so its limit applies to their mean.
+		const maxRate, windowSeconds, windowCount = 3000, 5, 4
 		c := startClusterWithGateways(t, maxRate, 1, gatewayCount)
 		tightened := c.startReads(10, time.Millisecond, func() readOutcome {
 			batch := newBatch("price", 10)
@@ -108,11 +108,14 @@ func TestLowPriorityComesLast(t *testing.T) {
 		})
 		ordinary := c.startLoad(c.clients[0], "price", 10, 5*time.Millisecond)
 		time.Sleep(3 * time.Second)
-		ordinary.answeredCount.Store(0)
 		tightened.answeredCount.Store(0)
-		time.Sleep(seconds * time.Second)
-		require.Greater(t, int(ordinary.answeredCount.Load())/seconds, 2000*98/100)
-		require.Greater(t, int(tightened.answeredCount.Load())/seconds, (maxRate-2000-400)*8/10, "the ordinary reads also hold 400 tokens")
+		for range windowCount {
+			ordinary.answeredCount.Store(0)
+			time.Sleep(windowSeconds * time.Second)
+			require.Greater(t, int(ordinary.answeredCount.Load())/windowSeconds, 2000*98/100)
+		}
+		lowPriorityRate := int(tightened.answeredCount.Load()) / (windowCount * windowSeconds)
+		require.Greater(t, lowPriorityRate, (maxRate-2000-400)*8/10, "the ordinary reads also hold 400 tokens")
 	})
 }
 

@@ -156,6 +156,15 @@ func (r *testReplica) computeAge() time.Duration {
 	return r.GetStatus().Moment.ComputeAge(r.env.Clock.Now())
 }
 
+// requestPace stands for a cache that follows r.
+func (r *testReplica) requestPace(pace freshness.Pace) {
+	for _, s := range r.shards.Load() {
+		if store := s.store.Load(); store != nil {
+			store.GetTracker().RequestPace(pace, r.env.Clock.Now(), time.Minute)
+		}
+	}
+}
+
 func (r *testReplica) getUpstreamName() any { return r.GetStatus().Details[upstreamDetail] }
 
 // read sends one read over the network.

@@ -61,7 +61,9 @@ func TestReplicasStackToAnyDepth(t *testing.T) {
 		c.startReplica("half", nil).waitUntilFresh(time.Second)
 		c.Placement = &topology.Map{Nodes: nodes[1:]}
 		quarter := c.startReplica("quarter", nil)
-		time.Sleep(5 * time.Second)
+		time.Sleep(4 * time.Second)
+		quarter.requestPace(freshness.PaceTight)
+		time.Sleep(time.Second)
 		quarter.waitUntilFresh(0)
 		require.Equal(t, "half", quarter.getUpstreamName())
 		require.Equal(t, 1, countSentSnapshots(t, c.source))
@@ -248,23 +250,15 @@ func checkSlotChange(t *testing.T, pace freshness.Pace, maxAge time.Duration) {
 		c.startReplica("head1", nil).waitUntilFresh(time.Second)
 		shard := c.startReplica("shard", nil)
 		shard.maxAge = maxAge
-		// This stands for a cache that follows the replica.
-		requestPace := func() {
-			for _, s := range shard.shards.Load() {
-				if store := s.store.Load(); store != nil {
-					store.GetTracker().RequestPace(pace, shard.env.Clock.Now(), time.Minute)
-				}
-			}
-		}
 		shard.waitUntilFresh(time.Second)
-		requestPace()
+		shard.requestPace(pace)
 		time.Sleep(time.Second)
 		for _, slots := range []keyspace.SlotRange{keyspace.AllSlots, lowerSlots} {
 			c.Placement = &topology.Map{Nodes: slices.Clone(c.Placement.Nodes)}
 			c.Placement.Nodes[2].Slots = slots
 			shard.env.Topology.Store(c.Placement)
 			for range 500 {
-				requestPace()
+				shard.requestPace(pace)
 				require.GreaterOrEqual(t, shard.countFreshKeys(), countKeysIn(lowerSlots))
 				time.Sleep(time.Millisecond)
 			}

@@ -25,6 +25,10 @@ func TestCheckpointsOfReleasesOpen(t *testing.T) {
 	for release, expected := range map[string]*checkpoint{
 		"0b00a3f": {offset: 0x100047cd7c8, systemID: "7728319728877980521", timeline: 1, last: commitID{lsn: 0x17d96d8, xid: 798, microseconds: 1799389658448755}},
 		"a95a575": {offset: 0x10000e7bae8, systemID: "7728445101920524293", timeline: 1, last: commitID{lsn: 0x17c1770, xid: 0x301, microseconds: 1799418848478074}},
+		"cd0fa5f": {
+			offset: 0x100012ddab0, fingerprint: "755 16420", systemID: "7729032037384502166", timeline: 1,
+			last: commitID{lsn: 0x17c3700, xid: 0x300, microseconds: 1799555504916927},
+		},
 	} {
 		decoded, err := decodeCheckpoint(readTestData(t, release+".checkpoint"))
 		require.NoError(t, err)
