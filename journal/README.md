@@ -157,6 +157,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 
 ## Testing and audits
 
+- [replaced-tests](replaced-tests.md): What asserts each removed or loosened test of cd0fa5f today.
 - [history-checker](history-checker.md): The checker looks each answer up in its key's timeline, without a search.
 - [snapshot-checking](snapshot-checking.md): How the checker finds a batch that is not one snapshot.
 - [distributed-checking](distributed-checking.md): Generators check their own stores, against the commit times of all.
