@@ -115,6 +115,11 @@ Nothing stays collapsed now, but four rows are worse. The runs had different mac
 Most refusals are still a cache's `overloaded`, with the cache machines half idle; their cause is unknown. In the lag, some reads were refused with a replica's age of 55 s, which the window should have prevented; that is not diagnosed either.
 The intended 200,000 requests/s from 3,000 clients have not been measured with generators that have enough processor time.
 
+## Third question
+Four cores with stopped processes show no refusal, so the cause needs the real machines. At which step does a client give up a read that a cache has shed, while other caches have capacity?
+Why do caches escalate while all replicas lag? And what does a request cost at the fleet's 100,000 requests/s for each shard, from 3,000 clients?
+One shard on 40 machines and 132 cores answers that, with a trace of the attempts of each refused read.
+
 ## What remains
 - That application does not get its proportional goodput. Starting its goroutines and refusing them took about 10 µs each, a third of a read.
 - `scenario starved-client`, at a third of the CPU time, had 39%, 18% and 17% of its reads fresh against a target of 25%; the old generator had 2%.
