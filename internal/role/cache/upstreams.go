@@ -69,12 +69,14 @@ func computeTier(node topology.Node, region string, slots keyspace.SlotRange) (t
 	return tier
 }
 
-// trimWindow discards the changes that the upstreams have applied, until the dataset ends.
+// trimWindow discards the changes that the upstreams have applied, but for a windowMargin, until the dataset ends.
 func (d *dataset) trimWindow() {
 	var applied freshness.CommitIndex
+	var margin windowMargin
 	for watch.WaitForTick(d.ctx, d.cache.env.Self.Name, trimInterval) {
+		trimIndex := margin.selectTrimIndex(d.rows.Tracker.Load().Position, applied, d.getWindowBytes())
 		d.trimMutex.Lock()
-		isEmpty := d.rows.TrimWindow(applied)
+		isEmpty := d.rows.TrimWindow(trimIndex)
 		d.trimMutex.Unlock()
 		if list := d.upstreams.Load(); !isEmpty || len(list.nodes) > 0 && list.peers[0].Address != list.nodes[0].NodeAddress {
 			applied = d.measureUpstreams(lookup.MaxDuration)

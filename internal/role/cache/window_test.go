@@ -2,6 +2,7 @@ package cache
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -56,6 +57,38 @@ func TestLagCostsNoMoreThanHealth(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		require.Zero(t, base.getWindowBytes())
 	})
+}
+
+func TestWindowCoversRemoteReplicaWhoseLagBeganEarlier(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		c.source.hasTokens.Store(false)
+		upstreams := &c.caches[0].layout.Load().getBaseDataset().upstreams
+		nodes := slices.Clone(upstreams.Load().nodes)
+		nodes[1].Region = "remote"
+		upstreams.Store(newUpstreamList(nodes, upstreams.Load().peers, nodes[0].Region))
+		c.replicas[1].lag.Store(int64(time.Minute))
+		for i := range 300 {
+			if i == 30 {
+				c.replicas[0].lag.Store(int64(time.Minute))
+			}
+			c.model.commitWrite(fmt.Sprint("order:", i), "1")
+			time.Sleep(100 * time.Millisecond)
+		}
+		c.replicas[0].replyDelay.Store(int64(time.Hour))
+		for _, key := range []string{"order:0", "order:299", "order:missing"} {
+			c.requireFresh(0, key, 0)
+		}
+	})
+}
+
+func TestMarginOfWindowGrowsWithLagAndEndsInBulkLoad(t *testing.T) {
+	var margin windowMargin
+	for position := range freshness.CommitIndex(100) {
+		require.Zero(t, margin.selectTrimIndex(position, 0, 0))
+	}
+	assert.EqualValues(t, 25, margin.selectTrimIndex(100, 40, 2*maxMarginWindowBytes))
+	assert.EqualValues(t, 95, margin.selectTrimIndex(101, 100, 0))
+	assert.EqualValues(t, 101, margin.selectTrimIndex(102, 101, 2*maxMarginWindowBytes))
 }
 
 func TestCacheThatStartsDuringLagCoversItsFills(t *testing.T) {
