@@ -127,6 +127,51 @@ func TestClientsThatStartTogetherConnectOnlyToTheirRegion(t *testing.T) {
 	})
 }
 
+func TestStarvedCachesCostNoReadWhileOthersHaveCapacity(t *testing.T) {
+	t.Parallel()
+	runWithRegions(t, modelShape{2, 4, 20}, config.Default(), func(t *testing.T, f *modelFleet) {
+		f.offerLoad(0.4, time.Second)
+		for _, c := range f.caches[:3] {
+			c.slowdown.Store(30)
+		}
+		assert.EqualValues(t, 1, f.offerLoad(0.4, 2*time.Second).answeredShare)
+	})
+}
+
+func TestMissesThatHangInOneRegionAreAnsweredByAnother(t *testing.T) {
+	t.Parallel()
+	runWithRegions(t, modelShape{2, 2, 20}, config.Default(), func(t *testing.T, f *modelFleet) {
+		for _, c := range f.caches {
+			c.hasNoUpstream.Store(true)
+		}
+		assert.EqualValues(t, 1, f.offerLoad(0.2, 3*time.Second).answeredShare)
+	})
+}
+
+func TestBusyClientsNeedNoHandshakeAtLossOfTheirRegion(t *testing.T) {
+	t.Parallel()
+	const cacheCount, clientCount = 4, 3
+	runWithRegions(t, modelShape{3, cacheCount, clientCount}, config.Default(), func(t *testing.T, f *modelFleet) {
+		// The clients of the other regions stay idle.
+		const standbyCount = 2 * cacheCount * clientCount
+		f.offerLoad(0.002, 50*time.Second)
+		assert.Less(t, f.remoteDialCount.Load(), int64(standbyCount*2/3))
+		f.offerLoad(0.002, 300*time.Second)
+		assert.EqualValues(t, standbyCount, f.remoteDialCount.Load())
+		for _, c := range f.regions[2].caches {
+			c.stop()
+		}
+		f.offerLoad(0.002, 50*time.Second)
+		assert.LessOrEqual(t, f.remoteDialCount.Swap(0), int64(2*standbyCount), "at most one dial in each round")
+		for _, c := range f.caches {
+			c.stop()
+		}
+		lost := f.offerLoad(0.1, 100*time.Millisecond)
+		assert.EqualValues(t, 1, lost.answeredShare)
+		assert.Less(t, lost.p99, 2*regionDistance)
+	})
+}
+
 func TestClientsOfLostRegionSpreadOverBothOthers(t *testing.T) {
 	t.Parallel()
 	runWithRegions(t, modelShape{3, 2, 5}, config.Default(), func(t *testing.T, f *modelFleet) {

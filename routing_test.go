@@ -83,6 +83,24 @@ func TestCutOffRegionRefusesLongBeforeTimeout(t *testing.T) {
 	})
 }
 
+func TestStaleReplyThatIsLateIsStillRetried(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.stops[2]()
+		// Both caches are stalled when the read and its hedge arrive. Only the first is stale.
+		var lookupCount int
+		cluster.update(func() {
+			cluster.readCost = 500 * time.Millisecond
+			cluster.editAnswer = func(_ string, _ *lookup.Batch, item *lookup.Item) {
+				if lookupCount++; lookupCount == 1 {
+					item.RefuseWithCode(lookup.CodeBudgetExceeded, "the stream lags")
+				}
+			}
+		})
+		_, err := client.NewSession().Get(t.Context(), "order:1")
+		require.NoError(t, err)
+	})
+}
+
 func TestSilentCacheStopsDelayingCommits(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
 		cluster.update(func() { cluster.results = []commit.Result{{Outcome: commit.OutcomeCommitted, Index: 1}} })

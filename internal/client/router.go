@@ -88,6 +88,7 @@ func DialRouter(ctx context.Context, options RouterOptions) (*Router, error) {
 	refreshCtx, cancel := context.WithCancel(context.Background())
 	r.stopRefresh = cancel
 	r.refresher.Go(func() { r.refreshPeriodically(refreshCtx) })
+	r.refresher.Go(func() { r.keepStandbyConnections(refreshCtx) })
 	return r, nil
 }
 

@@ -20,13 +20,24 @@ const maxRefusalLatency = 450 * time.Millisecond
 // one while the read itself waits for a handshake. Each handshake costs both ends as much as many reads.
 const hedgeDialDelay = 250 * time.Millisecond
 
+// lateHedgeDelay is how long a read waits before its hedges get lateHedgeLimit. The hedges of reads that are only
+// overdue use up their limit on a node that is starved or warming, and the other reads would wait there for their timeout.
+const lateHedgeDelay = 300 * time.Millisecond
+
+func selectHedgeLimit(elapsed time.Duration) attemptLimit {
+	if elapsed >= lateHedgeDelay {
+		return lateHedgeLimit
+	}
+	return hedgeLimit
+}
+
 var errNoPeer = errors.New("no node holds the key")
 
 // hedger continues a read whose first attempt was late, failed, or was not final. A further attempt is one of:
-//   - a failover from a peer that has failed or is silent, which adds no load and is free;
+//   - a failover from a peer that has failed or is silent, or has shed the read, which adds no load and is free;
 //   - a hedge of an overdue attempt, which the RetryBudget must admit. It goes only to spare capacity, and is
-//     refunded if it wins against a node that has reported an excess;
-//   - a retry after a reply, which the circuitBreaker must admit too. If it succeeds, the read
+//     refunded if it wins against a node that has reported an excess, or after lateHedgeDelay;
+//   - a retry after another reply, which the circuitBreaker must admit too. If it succeeds, the read
 //     has only moved off a stale node, and the budget is refunded. Otherwise it is charged twice.
 type hedger struct {
 	*Read
@@ -43,7 +54,7 @@ type hedger struct {
 	replyCount, retryCount, hedgeCount int
 	// isRefused says that a reply has forbidden further attempts, and isShed that they may go only to spare capacity.
 	isRefused, isShed, isAnswered bool
-	hasRedialed                   bool
+	hasRedialed, hasLateHedge     bool
 	// failure is the cause to give for items that no peer has answered or refused.
 	failure error
 }
@@ -54,6 +65,8 @@ type attempt struct {
 	isOpen, hasReplied bool
 	// isUnsent says that the attempt has failed with wire.ErrNotSent.
 	isUnsent bool
+	// wasShed says that its reply had progressShed.
+	wasShed bool
 	// startedAt is an elapsed time. The attempt is overdue hedgeDelay later.
 	startedAt, hedgeDelay time.Duration
 }
@@ -73,7 +86,8 @@ func (h *hedger) run(ctx context.Context) {
 	for _, cancel := range h.cancels {
 		cancel()
 	}
-	if h.hedgeCount > 0 && h.isAnswered && h.attempts[0].isOpen && h.peer.estimateExcess(h.pool.clock.Now()) > 0 {
+	if h.hedgeCount > 0 && h.isAnswered && (h.isShed || h.attempts[0].isOpen) &&
+		(h.hasLateHedge || h.peer.estimateExcess(h.pool.clock.Now()) > 0) {
 		h.pool.RetryBudget.settleRetries(h.hedgeCount, true)
 	}
 	if h.retryCount > 0 {
@@ -200,23 +214,30 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	if next == nil {
 		return false
 	}
-	isFailover := mayFailOver && (!latest.isOpen || !next.IsSilent())
-	if !isFailover {
-		minCount := int64(minHedgeCount)
-		if isRetry {
-			minCount = minRetryCount
-		}
-		isFirstRetry := isRetry && h.retryCount == 0 && h.options.RequiresFresh
-		if isFirstRetry && !h.pool.breaker.admitRetry() || !h.admitAttempt(minCount) {
-			return false
-		}
-		if isRetry {
-			h.retryCount++
-		} else {
-			h.hedgeCount++
-		}
+	isFailover := mayFailOver && (!latest.isOpen || !next.IsSilent()) || latest.wasShed
+	if !isFailover && !h.chargeAttempt(isRetry && (!h.isShed || latest.hasReplied), runningTime) {
+		return false
 	}
 	h.startAttempt(ctx, next, isRetry)
+	return true
+}
+
+// chargeAttempt reports whether a retry, or else a hedge, may start.
+func (h *hedger) chargeAttempt(isRetry bool, runningTime time.Duration) bool {
+	if isRetry {
+		isFirstRetry := h.retryCount == 0 && h.options.RequiresFresh
+		if isFirstRetry && !h.pool.breaker.admitRetry() || !h.admitAttempt(retryLimit) {
+			return false
+		}
+		h.retryCount++
+		return true
+	}
+	limit := selectHedgeLimit(runningTime)
+	if !h.admitAttempt(limit) {
+		return false
+	}
+	h.hedgeCount++
+	h.hasLateHedge = h.hasLateHedge || limit == lateHedgeLimit
 	return true
 }
 
@@ -224,7 +245,7 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 // a connection to another region, that is requested for a later hedge.
 func (o *ReadOptions) acceptsHedge(peer, first *Peer, elapsed time.Duration, now clock.Time) bool {
 	switch {
-	case !peer.hasSpareCapacity(now):
+	case !peer.hasSpareCapacity(now) && (elapsed < lateHedgeDelay || !peer.acceptsShedRead(now)):
 		return false
 	case peer.isConnected():
 		return !o.isRemote(peer) || peer.confirmState(now)
@@ -322,11 +343,12 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 	// A peer that was asked earlier may still answer what this one refuses.
 	awaitsEarlierPeer := slices.ContainsFunc(earlier, attempt.mayReply)
 	h.replyCount++
-	if result.progress == progressShed {
-		// The node can have deferred the read for longer than maxRefusalLatency. The retry usually needs no dial.
-		h.isShed, h.timeout = true, min(h.timeout, time.Since(h.startedAt)+maxRefusalLatency/2)
+	if ended.wasShed = result.progress == progressShed; ended.wasShed {
+		// The read keeps its timeout, because it ends once no peer has capacity.
+		h.isShed = true
 	} else if h.options.RequiresFresh && !awaitsEarlierPeer && !h.isShed {
-		h.timeout = min(h.timeout, maxRefusalLatency)
+		// A starved node is both late and stale, so its reply must leave time for a retry. That usually needs no dial.
+		h.timeout = min(h.timeout, max(maxRefusalLatency, time.Since(h.startedAt)+maxRefusalLatency/2))
 	}
 	if result.progress != progressAnswered {
 		h.isRefused = h.isRefused || result.progress == progressRefused

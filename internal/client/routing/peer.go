@@ -21,6 +21,9 @@ const (
 	// While no call needs the node, that grows to 1/redialDivisor of its silence, up to maxRedialDelay.
 	redialDivisor  = 8
 	maxRedialDelay = time.Second
+	// A client multiplies that by half of Pool.redialCount, up to maxRedialFactor. The dials to a lost
+	// region would otherwise take more processor time than its reads.
+	maxRedialFactor = 5
 	// pingTimeout ends a silent connection, whose retransmission timer may have backed off for minutes.
 	pingTimeout = 3 * time.Second
 	// A node is silent once it has sent nothing after a ping for minSilence, plus its expected latency, and has
@@ -47,7 +50,7 @@ type Peer struct {
 
 	pool                           *Pool
 	link                           *watch.Value[link]
-	isRunning, isInUse             atomic.Bool
+	isRunning, isInUse, isStandby  atomic.Bool
 	isEjected, isEjectedRepeatedly atomic.Bool
 	ejections, overdueSignals      chan struct{}
 	// redialRequests shorten the wait for the next dial to minRedialDelay, and failedCalls to redialDelay.
@@ -122,10 +125,14 @@ func (p *Peer) FindCaller() *wire.Caller {
 	if !p.isInUse.Load() {
 		p.isInUse.Store(true)
 	}
+	p.startConnection()
+	return p.link.Load().caller
+}
+
+func (p *Peer) startConnection() {
 	if !p.isRunning.Load() && !p.isRunning.Swap(true) {
 		p.pool.startGoroutine(p.maintainConnection)
 	}
-	return p.link.Load().caller
 }
 
 // prefetchConnection precedes a read.
@@ -190,10 +197,18 @@ var errIdle = errors.New("connection is idle")
 
 func (p *Peer) maintainConnection() {
 	ctx := p.pool.ctx
-	for lastUse := time.Now(); time.Since(lastUse) < idleTimeout; {
+	// lastUse stays zero for a standby connection, which is not redialed.
+	var lastUse time.Time
+	if p.isInUse.Load() {
+		lastUse = time.Now()
+	}
+	for {
 		dialedAt := time.Now()
 		err := p.runConnection(ctx)
-		if errors.Is(err, errIdle) {
+		if p.isInUse.Swap(false) {
+			lastUse = time.Now()
+		}
+		if errors.Is(err, errIdle) || time.Since(lastUse) >= idleTimeout {
 			break
 		}
 		p.silentAt = cmp.Or(p.silentAt, time.Now())
@@ -209,9 +224,6 @@ func (p *Peer) maintainConnection() {
 				return
 			}
 		}
-		if p.isInUse.Swap(false) {
-			lastUse = time.Now()
-		}
 	}
 	p.endEjection()
 	p.silentAt = time.Time{}
@@ -221,7 +233,12 @@ func (p *Peer) maintainConnection() {
 
 // waitForNextDial reports false if ctx has ended.
 func (p *Peer) waitForNextDial(ctx context.Context) bool {
-	backoffEnded := time.After(min(time.Since(p.silentAt)/redialDivisor, maxRedialDelay))
+	backoff := min(time.Since(p.silentAt)/redialDivisor, maxRedialDelay)
+	if p.pool.service == wire.ServiceClient {
+		backoff *= time.Duration(min(max(1, p.pool.redialCount.Add(1)/2), maxRedialFactor))
+		defer p.pool.redialCount.Add(-1)
+	}
+	backoffEnded := time.After(backoff)
 	watch.Sleep(ctx, minRedialDelay)
 	select {
 	case <-p.redialRequests:
@@ -288,7 +305,7 @@ func (p *Peer) runConnection(ctx context.Context) error {
 		case <-caller.Closed():
 			err = caller.GetCloseCause()
 		case <-idleCheck.C:
-			if !p.isInUse.Swap(false) {
+			if isStandby := p.isStandby.Swap(false); !p.isInUse.Swap(false) && !isStandby {
 				err = errIdle
 			}
 		case <-p.overdueSignals:

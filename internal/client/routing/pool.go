@@ -37,6 +37,8 @@ type Pool struct {
 	// idleReads holds *Read values.
 	idleReads sync.Pool
 	breaker   circuitBreaker
+	// redialCount is the number of a client's peers that wait for their next dial.
+	redialCount atomic.Int32
 }
 
 // NewPool returns a Pool that connects on demand.

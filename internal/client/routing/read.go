@@ -220,7 +220,7 @@ func (r *Read) postponeAlarm() time.Duration {
 		return 0
 	}
 	r.isHedgeAdmitted = isOverdue && r.options.hasHedgeTarget(r.peer, elapsed-ownDelay, now) &&
-		r.admitAttempt(minHedgeCount)
+		r.admitAttempt(selectHedgeLimit(elapsed-ownDelay))
 	if r.isHedgeAdmitted || r.peer.IsSilent() {
 		return 0
 	}
@@ -228,10 +228,10 @@ func (r *Read) postponeAlarm() time.Duration {
 }
 
 // admitAttempt reports whether a hedge or a retry may start.
-func (r *Read) admitAttempt(minCount int64) bool {
+func (r *Read) admitAttempt(limit attemptLimit) bool {
 	wasAdmitted := r.isHedgeAdmitted
 	r.isHedgeAdmitted = false
-	return wasAdmitted || r.pool.RetryBudget.admitAttempt(minCount)
+	return wasAdmitted || r.pool.RetryBudget.admitAttempt(limit)
 }
 
 // WaitForReply waits until the first peer replies, fails or is overdue. reply is empty unless it has replied.

@@ -2,6 +2,7 @@ package routing_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -449,5 +450,19 @@ func TestRedialsBackOffUnlessACallNeedsThePeer(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		require.InDelta(t, 10, network.dialCount.Load(), 1)
+	})
+}
+
+func TestClientRedialsManyLostPeersLessOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peerCount = 100
+		network := new(refusingNetwork)
+		pool := routing.NewPool(&wire.Endpoint{Network: network}, wire.ServiceClient, clock.NewRuntime())
+		defer pool.Close()
+		for i := range peerCount {
+			pool.GetPeer(fmt.Sprint("lost:", i)).FindCaller()
+		}
+		time.Sleep(10 * time.Second)
+		require.Less(t, network.dialCount.Load(), int64(15*peerCount))
 	})
 }

@@ -17,6 +17,16 @@ const (
 	minHedgeCount = 3
 )
 
+// attemptLimit allows minCount attempts, plus one for every requestsPerAttempt requests.
+type attemptLimit struct{ minCount, requestsPerAttempt int64 }
+
+// All limits apply to one count, so the attempts with a lower limit leave a reserve for the others.
+var (
+	hedgeLimit     = attemptLimit{minHedgeCount, requestsPerRetry}
+	retryLimit     = attemptLimit{minRetryCount, requestsPerRetry}
+	lateHedgeLimit = attemptLimit{2 * minRetryCount, requestsPerRetry / 3}
+)
+
 // RetryBudget bounds the hedges and retries of reads and commits together.
 type RetryBudget struct {
 	requestCount, admittedCount atomic.Int64
@@ -37,9 +47,9 @@ func (b *RetryBudget) GetRequestCount() int64 { return b.requestCount.Load() }
 func (b *RetryBudget) GetRetryCount() int64 { return b.admittedCount.Load() }
 
 // AdmitRetry reports whether a further attempt may start, and counts it if so.
-func (b *RetryBudget) AdmitRetry() bool { return b.admitAttempt(minRetryCount) }
+func (b *RetryBudget) AdmitRetry() bool { return b.admitAttempt(retryLimit) }
 
-func (b *RetryBudget) admitAttempt(minCount int64) bool {
+func (b *RetryBudget) admitAttempt(limit attemptLimit) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now, totalCount := time.Now(), b.requestCount.Load()
@@ -48,7 +58,7 @@ func (b *RetryBudget) admitAttempt(minCount int64) bool {
 		b.expiredCount = totalCount - int64(float64(totalCount-b.expiredCount)*retainedShare)
 		b.retryCount, b.windowStart = int64(float64(b.retryCount)*retainedShare), now.Add(-budgetWindow)
 	}
-	if b.retryCount >= minCount+(totalCount-b.expiredCount)/requestsPerRetry {
+	if b.retryCount >= limit.minCount+(totalCount-b.expiredCount)/limit.requestsPerAttempt {
 		return false
 	}
 	b.retryCount++
