@@ -202,7 +202,7 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	isRetry := h.replyCount > 0
 	mayFailOver := !latest.hasReplied && !latest.mayReply()
 	now := h.pool.clock.Now()
-	next := h.selectPeer(isRetry, func(peer *Peer) bool {
+	next := h.selectPeer(isRetry, runningTime, func(peer *Peer) bool {
 		switch {
 		case h.isShed:
 			return peer.acceptsShedRead(now)
@@ -253,8 +253,10 @@ func (o *ReadOptions) acceptsHedge(peer, first *Peer, elapsed time.Duration, now
 		return first.isConnected() || elapsed >= hedgeDialDelay
 	case peer.pool.discountStalls(hedgeDialDelay) < hedgeDialDelay/2:
 		// The reads of this process are late on every node, and handshakes would make them later still.
-	case elapsed >= maxSilence || elapsed >= hedgeDialDelay && first.isConnected():
+	case elapsed >= maxSilence:
 		peer.requestConnection()
+	case elapsed >= hedgeDialDelay && first.isConnected():
+		peer.requestOptionalConnection()
 	}
 	return false
 }
@@ -268,8 +270,15 @@ func (o *ReadOptions) hasHedgeTarget(first *Peer, elapsed time.Duration, now clo
 
 // selectPeer returns the best eligible peer that has no attempt, or else one whose only attempt lost a connection
 // that is being replaced.
-func (h *hedger) selectPeer(isRetry bool, isEligible func(*Peer) bool) (reconnected *Peer) {
-	for _, peer := range h.options.rankPeers(make([]*Peer, 0, 16), len(h.attempts)) {
+func (h *hedger) selectPeer(isRetry bool, runningTime time.Duration, isEligible func(*Peer) bool) (reconnected *Peer) {
+	attemptCount := len(h.attempts)
+	isOverloaded := func(i int) bool { return h.batch.Items[i].Code == lookup.CodeOverloaded }
+	if h.options.RequiresFresh && h.options.hasRemoteConnection() &&
+		(runningTime >= lateHedgeDelay || slices.ContainsFunc(h.itemIndexes, isOverloaded)) {
+		// The region's other caches lack the keys, and share the first one's replicas and perhaps its machine.
+		attemptCount = maxLocalAttempts
+	}
+	for _, peer := range h.options.rankPeers(make([]*Peer, 0, 16), attemptCount) {
 		isSamePeer := func(a attempt) bool { return a.peer == peer }
 		switch i := slices.IndexFunc(h.attempts, isSamePeer); {
 		case isRetry && !peer.acceptsRetry() || !isEligible(peer):
@@ -294,7 +303,12 @@ func (h *hedger) startAttempt(ctx context.Context, peer *Peer, isRetry bool) {
 		return isRetry && isFinalRefusal(answer) && answer.Code != lookup.CodeOverloaded
 	})
 	if h.options.isRemote(peer) {
-		h.options.requestRemoteConnections()
+		// Only their round trips tell which region is the nearest.
+		for _, other := range h.options.listRemotePeers() {
+			if other != peer {
+				other.requestOptionalConnection()
+			}
+		}
 	}
 	elapsed := time.Since(h.startedAt)
 	request := appendRequest(nil, h.batch, itemIndexes, limitTimeout(ctx, h.timeout-elapsed))

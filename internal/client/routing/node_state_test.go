@@ -30,7 +30,7 @@ func TestShedReadIsRetriedUnlessTheOtherNodeIsOverloadedToo(t *testing.T) {
 			refuser.report.Store(&stateReport{NodeState: test.refuser})
 			other.report.Store(&stateReport{NodeState: test.other})
 			read := Read{pool: pool, readState: readState{options: &ReadOptions{Peers: []*Peer{refuser, other}}}}
-			assert.Equal(t, test.isRetriable, read.handleOverload(refuser), name)
+			assert.Equal(t, test.isRetriable, read.handleOverload(refuser) != progressRefused, name)
 		})
 	}
 }

@@ -1,7 +1,19 @@
 package routing
 
-// StandbyInterval separates two calls of KeepStandbyConnections.
-const StandbyInterval = idleTimeout / 2
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// StandbyInterval separates two calls of KeepStandbyConnections.
+	StandbyInterval       = idleTimeout / 2
+	standbyRedialDuration = time.Second
+	// A TLS handshake costs both ends as much as 15 reads. Without a limit, the dials for the hedges of one stall
+	// prolong it until every client is connected to every cache.
+	requestsPerOptionalDial = 100
+	maxOptionalDialDebt     = 2 * requestsPerOptionalDial
+)
 
 // KeepStandbyConnections connects to the peers in other regions while the first one is in use. Each call dials at most
 // once, and keeps an open connection for another idleTimeout.
@@ -10,7 +22,7 @@ func (o *ReadOptions) KeepStandbyConnections() {
 		return
 	}
 	for _, peer := range o.listRemotePeers() {
-		peer.isStandby.Store(true)
+		peer.standbyKeptAt.Store(new(time.Now()))
 		peer.startConnection()
 	}
 }
@@ -22,9 +34,32 @@ func (p *Peer) requestConnection() {
 	}
 }
 
-// requestRemoteConnections connects to every other region, because only their round trips tell which is the nearest.
-func (o *ReadOptions) requestRemoteConnections() {
-	for _, peer := range o.listRemotePeers() {
-		peer.requestConnection()
+// requestOptionalConnection is requestConnection within the Pool's limit.
+func (p *Peer) requestOptionalConnection() {
+	if p.isRunning.Load() {
+		return
 	}
+	cost, requestCount := p.pool.optionalDialCost.Load(), p.pool.RetryBudget.GetRequestCount()
+	if next := max(cost, requestCount) + requestsPerOptionalDial; next-requestCount <= maxOptionalDialDebt &&
+		p.pool.optionalDialCost.CompareAndSwap(cost, next) {
+		p.requestConnection()
+	}
+}
+
+func (o *ReadOptions) hasRemoteConnection() bool {
+	return slices.ContainsFunc(o.listRemotePeers(), func(peer *Peer) bool { return peer.isConnected() && !peer.IsEjected() })
+}
+
+func (p *Peer) isStandby() bool {
+	keptAt := p.standbyKeptAt.Load()
+	return keptAt != nil && time.Since(*keptAt) < idleTimeout
+}
+
+// getRedialDuration returns for how long after its last use a lost connection is redialed. A cache that returns would
+// otherwise get the handshakes of every region's clients at once.
+func (p *Peer) getRedialDuration() time.Duration {
+	if p.isStandby() {
+		return standbyRedialDuration
+	}
+	return idleTimeout
 }

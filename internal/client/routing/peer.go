@@ -50,7 +50,8 @@ type Peer struct {
 
 	pool                           *Pool
 	link                           *watch.Value[link]
-	isRunning, isInUse, isStandby  atomic.Bool
+	isRunning, isInUse             atomic.Bool
+	standbyKeptAt                  atomic.Pointer[time.Time]
 	isEjected, isEjectedRepeatedly atomic.Bool
 	ejections, overdueSignals      chan struct{}
 	// redialRequests shorten the wait for the next dial to minRedialDelay, and failedCalls to redialDelay.
@@ -197,7 +198,7 @@ var errIdle = errors.New("connection is idle")
 
 func (p *Peer) maintainConnection() {
 	ctx := p.pool.ctx
-	// lastUse stays zero for a standby connection, which is not redialed.
+	// lastUse stays zero for a standby connection that no read has used.
 	var lastUse time.Time
 	if p.isInUse.Load() {
 		lastUse = time.Now()
@@ -208,7 +209,7 @@ func (p *Peer) maintainConnection() {
 		if p.isInUse.Swap(false) {
 			lastUse = time.Now()
 		}
-		if errors.Is(err, errIdle) || time.Since(lastUse) >= idleTimeout {
+		if errors.Is(err, errIdle) || time.Since(lastUse) >= p.getRedialDuration() {
 			break
 		}
 		p.silentAt = cmp.Or(p.silentAt, time.Now())
@@ -305,7 +306,7 @@ func (p *Peer) runConnection(ctx context.Context) error {
 		case <-caller.Closed():
 			err = caller.GetCloseCause()
 		case <-idleCheck.C:
-			if isStandby := p.isStandby.Swap(false); !p.isInUse.Swap(false) && !isStandby {
+			if !p.isInUse.Swap(false) && !p.isStandby() {
 				err = errIdle
 			}
 		case <-p.overdueSignals:

@@ -39,6 +39,8 @@ type Pool struct {
 	breaker   circuitBreaker
 	// redialCount is the number of a client's peers that wait for their next dial.
 	redialCount atomic.Int32
+	// optionalDialCost is the number of requests that pay for the optional dials so far.
+	optionalDialCost atomic.Int64
 }
 
 // NewPool returns a Pool that connects on demand.

@@ -175,7 +175,9 @@ func (o *ReadOptions) replaceEjectedPeer() *Peer {
 	if !o.isRemote(ranked[0]) {
 		return ranked[0]
 	}
-	o.requestRemoteConnections()
+	for _, peer := range o.listRemotePeers() {
+		peer.requestConnection()
+	}
 	isUsable := func(peer *Peer) bool { return peer.isConnected() && !peer.IsSilent() }
 	localPeers := o.Peers[:len(o.Peers)-o.RemotePeerCount]
 	if o.RequiresFresh && !slices.ContainsFunc(localPeers, isUsable) {

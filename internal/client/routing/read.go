@@ -259,30 +259,33 @@ func (r *Read) Accept() {
 // AcceptOverload is Accept for a reply that refuses every key with lookup.CodeOverloaded. It does nothing and
 // reports false if another peer may have capacity.
 func (r *Read) AcceptOverload() bool {
-	if r.handleOverload(r.peer) {
+	if r.handleOverload(r.peer) != progressRefused {
 		return false
 	}
 	r.release()
 	return true
 }
 
-// handleOverload follows such a refusal from peer, and reports whether to ask another. A node that reports neither
-// an excess nor shedding has refused for the read's size or for its own upstream, as the others would.
-func (r *Read) handleOverload(peer *Peer) (isRetriable bool) {
+// handleOverload follows such a refusal from peer. A node that reports neither an excess nor shedding has refused for
+// the read's size or for its own upstream, as the others of its region would.
+func (r *Read) handleOverload(peer *Peer) progress {
 	now := r.pool.clock.Now()
 	excess := peer.estimateExcess(now)
 	if excess == 0 && !peer.isShedding(now) {
-		return false
+		if r.options.RequiresFresh && !r.isUnsent && r.options.hasRemoteConnection() {
+			return progressRetriable
+		}
+		return progressRefused
 	}
 	isAvailable := func(other *Peer) bool { return !other.IsEjected() && other.acceptsShedRead(now) }
 	if slices.ContainsFunc(r.options.Peers, isAvailable) {
-		return true
+		return progressShed
 	}
 	if r.throttle == &peer.throttle && !r.isUnsent && excess >= minThrottleExcess &&
 		now.Sub(r.sentAt) < maxThrottleLatency {
 		r.throttle.recordShedRead(r.shedRank, now)
 	}
-	return false
+	return progressRefused
 }
 
 // FinishWithoutRetry is Finish if the first peer's reply is on time and final. Otherwise it reports false.
@@ -365,8 +368,8 @@ func (r *Read) mergeReply(peer *Peer, reply *outcome, batch *lookup.Batch, itemI
 			result = progressRetriable
 		}
 	})
-	if isOverloaded && result == progressRefused && r.handleOverload(peer) {
-		result = progressShed
+	if isOverloaded && result == progressRefused {
+		result = r.handleOverload(peer)
 	}
 	if reply.err == nil {
 		reply.progress = result
