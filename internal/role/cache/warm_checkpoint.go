@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -61,6 +63,12 @@ func selectTier(popularity int) int {
 func (l *layout) listCheckpointNodes() []topology.Node {
 	nodes := l.getBaseDataset().upstreams.Load().nodes
 	return nodes[:min(len(nodes), maxCheckpointNodeCount)]
+}
+
+// computeCheckpointPhase returns the delay of a cache's first checkpoint. Caches that start together would otherwise
+// write theirs in the same second, in which none could take the reads of another.
+func computeCheckpointPhase(nodeName string) time.Duration {
+	return minCheckpointInterval - time.Duration(xxh3.HashString(nodeName)%uint64(minCheckpointInterval))
 }
 
 // checkpointer saves the names of the cache's entries on a replica, and its partitions on its own disk.

@@ -59,7 +59,7 @@ func findOwnedSlots(placement *topology.Map, self topology.Node) keyspace.SlotRa
 
 // keepWarm loads the hot keys after a start, a gap in the stream or a change of the slots, and otherwise saves them.
 func (c *Cache) keepWarm() {
-	checkpoints, checkpointDue := checkpointer{cache: c}, time.After(minCheckpointInterval)
+	checkpoints, checkpointDue := checkpointer{cache: c}, time.After(computeCheckpointPhase(c.env.Self.Name))
 	// The owners under the earlier placement have the keys of new slots.
 	placement := c.layout.Load().placement
 	for c.ctx.Err() == nil {
@@ -70,7 +70,7 @@ func (c *Cache) keepWarm() {
 				scope := current.getWarmupScope()
 				c.warmUp(current, placement)
 				c.warmedScope.Store(&scope)
-				checkpoints, checkpointDue = checkpointer{cache: c}, time.After(minCheckpointInterval)
+				checkpoints, checkpointDue = checkpointer{cache: c}, time.After(computeCheckpointPhase(c.env.Self.Name))
 				continue
 			}
 		} else {
