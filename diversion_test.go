@@ -148,6 +148,19 @@ func TestMissesThatHangInOneRegionAreAnsweredByAnother(t *testing.T) {
 	})
 }
 
+func TestStallOfRegionCausesFewHandshakes(t *testing.T) {
+	t.Parallel()
+	const cacheCount, clientCount = 8, 10
+	runWithRegions(t, modelShape{3, cacheCount, clientCount}, config.Default(), func(t *testing.T, f *modelFleet) {
+		for _, c := range f.caches {
+			c.core <- struct{}{}
+			time.AfterFunc(600*time.Millisecond, func() { <-c.core })
+		}
+		assert.EqualValues(t, 1, f.offerLoad(0.05, time.Second).answeredShare)
+		assert.LessOrEqual(t, f.remoteDialCount.Load(), int64(4*clientCount))
+	})
+}
+
 func TestBusyClientsNeedNoHandshakeAtLossOfTheirRegion(t *testing.T) {
 	t.Parallel()
 	const cacheCount, clientCount = 4, 3

@@ -101,6 +101,25 @@ func TestStaleReplyThatIsLateIsStillRetried(t *testing.T) {
 	})
 }
 
+func TestOverloadOfRegionsReplicasIsRetriedInAnotherRegion(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.update(func() { cluster.ages["a"], cluster.ages["b"] = time.Minute, time.Minute })
+		_, err := client.NewSession().Get(t.Context(), "order:1")
+		require.NoError(t, err, "this read connects to the other region")
+		cluster.takeReadCounts()
+		cluster.update(func() {
+			cluster.editAnswer = func(cacheName string, _ *lookup.Batch, item *lookup.Item) {
+				if cacheName != "remote" {
+					item.RefuseWithCode(lookup.CodeOverloaded, "the replicas are overloaded")
+				}
+			}
+		})
+		_, err = client.NewSession().Get(t.Context(), "order:1")
+		require.NoError(t, err)
+		require.Len(t, cluster.takeReadCounts(), 2, "the sibling has the same replicas")
+	})
+}
+
 func TestSilentCacheStopsDelayingCommits(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
 		cluster.update(func() { cluster.results = []commit.Result{{Outcome: commit.OutcomeCommitted, Index: 1}} })

@@ -53,6 +53,16 @@ func (c *testCluster) requireWarm(cacheIndex int, keys []string) {
 	require.Zero(c.T, c.source.keyCount.Load())
 }
 
+func TestCachesThatStartTogetherCheckpointInDifferentSeconds(t *testing.T) {
+	countsBySecond := map[time.Duration]int{}
+	for i := range 200 {
+		phase := computeCheckpointPhase(fmt.Sprint("cache-", i))
+		require.LessOrEqual(t, phase, minCheckpointInterval)
+		countsBySecond[phase/time.Second]++
+		require.Less(t, countsBySecond[phase/time.Second], 40)
+	}
+}
+
 func TestCacheWithoutDiskOrPeerWarmsUpFromItsCheckpoint(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
 		c.completePartitions()
