@@ -157,7 +157,7 @@ func TestStallOfRegionCausesFewHandshakes(t *testing.T) {
 			time.AfterFunc(600*time.Millisecond, func() { <-c.core })
 		}
 		assert.EqualValues(t, 1, f.offerLoad(0.05, time.Second).answeredShare)
-		assert.LessOrEqual(t, f.remoteDialCount.Load(), int64(4*clientCount))
+		assert.Less(t, f.remoteDialCount.Load(), int64(cacheCount*clientCount), "half of the possible connections")
 	})
 }
 
