@@ -24,6 +24,11 @@ const hedgeDialDelay = 250 * time.Millisecond
 // overdue use up their limit on a node that is starved or warming, and the other reads would wait there for their timeout.
 const lateHedgeDelay = 300 * time.Millisecond
 
+// computeHedgeDelay bounds the peer's part, because the round trip of a new connection can include a long queue.
+func (o *ReadOptions) computeHedgeDelay(peer *Peer) time.Duration {
+	return o.HedgeDelay + min(peer.estimateMaxLatency(), lateHedgeDelay+maxBacklogAllowance)
+}
+
 func selectHedgeLimit(elapsed time.Duration) attemptLimit {
 	if elapsed >= lateHedgeDelay {
 		return lateHedgeLimit
@@ -34,7 +39,8 @@ func selectHedgeLimit(elapsed time.Duration) attemptLimit {
 var errNoPeer = errors.New("no node holds the key")
 
 // hedger continues a read whose first attempt was late, failed, or was not final. A further attempt is one of:
-//   - a failover from a peer that has failed or is silent, or has shed the read, which adds no load and is free;
+//   - a failover from a peer that has failed or is silent, or has shed a read for which another has capacity,
+//     which adds no load and is free;
 //   - a hedge of an overdue attempt, which the RetryBudget must admit. It goes only to spare capacity, and is
 //     refunded if it wins against a node that has reported an excess, or after lateHedgeDelay;
 //   - a retry after another reply, which the circuitBreaker must admit too. If it succeeds, the read
@@ -202,10 +208,11 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	isRetry := h.replyCount > 0
 	mayFailOver := !latest.hasReplied && !latest.mayReply()
 	now := h.pool.clock.Now()
+	hasSpareCapacity := h.isShed && h.options.hasShedReadTarget(now)
 	next := h.selectPeer(isRetry, runningTime, func(peer *Peer) bool {
 		switch {
 		case h.isShed:
-			return peer.acceptsShedRead(now)
+			return peer.acceptsShedRead(now) || !hasSpareCapacity && h.options.acceptsChargedRetry(peer, now)
 		case isRetry || mayFailOver:
 			return true
 		}
@@ -214,7 +221,7 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	if next == nil {
 		return false
 	}
-	isFailover := mayFailOver && (!latest.isOpen || !next.IsSilent()) || latest.wasShed
+	isFailover := mayFailOver && (!latest.isOpen || !next.IsSilent()) || latest.wasShed && hasSpareCapacity
 	if !isFailover && !h.chargeAttempt(isRetry && (!h.isShed || latest.hasReplied), runningTime) {
 		return false
 	}
@@ -273,9 +280,7 @@ func (o *ReadOptions) hasHedgeTarget(first *Peer, elapsed time.Duration, now clo
 func (h *hedger) selectPeer(isRetry bool, runningTime time.Duration, isEligible func(*Peer) bool) (reconnected *Peer) {
 	attemptCount := len(h.attempts)
 	isOverloaded := func(i int) bool { return h.batch.Items[i].Code == lookup.CodeOverloaded }
-	if h.options.RequiresFresh && h.options.hasRemoteConnection() &&
-		(runningTime >= lateHedgeDelay || slices.ContainsFunc(h.itemIndexes, isOverloaded)) {
-		// The region's other caches lack the keys, and share the first one's replicas and perhaps its machine.
+	if (runningTime >= lateHedgeDelay || slices.ContainsFunc(h.itemIndexes, isOverloaded)) && h.options.prefersRemotePeers() {
 		attemptCount = maxLocalAttempts
 	}
 	for _, peer := range h.options.rankPeers(make([]*Peer, 0, 16), attemptCount) {
@@ -337,7 +342,7 @@ func (h *hedger) startAttempt(ctx context.Context, peer *Peer, isRetry bool) {
 		}
 	}(outcome{attemptIndex: len(h.attempts)}, h.laterOutcomes)
 	started := attempt{peer: peer, itemIndexes: itemIndexes, isOpen: true, startedAt: elapsed}
-	started.hedgeDelay = h.options.HedgeDelay + peer.estimateMaxLatency()
+	started.hedgeDelay = h.options.computeHedgeDelay(peer)
 	h.attempts, h.hedgeAt = append(h.attempts, started), elapsed+started.hedgeDelay
 }
 

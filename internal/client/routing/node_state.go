@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	foreignReadCost = 2
 	// stateLifetime is how long the reply to a probe counts, and a report of lookup.NodeState.IsShedding.
 	stateLifetime = 4 * time.Second
+	// minSheddingDuration is about how long a node sheds after its excess has ended.
+	minSheddingDuration = time.Second
 	// A wait for a floor excuses the node's late reads for floorWaitFactor times as long, up to maxFloorExcuse.
 	floorWaitFactor = 4
 	maxFloorExcuse  = time.Second
@@ -126,6 +129,18 @@ func (p *Peer) acceptsShedRead(now clock.Time) bool {
 	return p.estimateExcess(now) < lookup.ExcessSteps/2 && !p.isShedding(now) && !p.isWarming(now)
 }
 
+func (o *ReadOptions) hasShedReadTarget(now clock.Time) bool {
+	return slices.ContainsFunc(o.Peers, func(peer *Peer) bool { return !peer.IsEjected() && peer.acceptsShedRead(now) })
+}
+
+// acceptsChargedRetry reports whether peer may get a client's shed read from the RetryBudget, although it has an excess.
+// That decays for seconds after the node has stopped shedding.
+func (o *ReadOptions) acceptsChargedRetry(peer *Peer, now clock.Time) bool {
+	report := peer.report.Load()
+	return o.RequiresFresh && peer.isConnected() && !peer.IsEjected() && report != nil && !report.IsWarming &&
+		(!report.IsShedding || now.Sub(report.receivedAt) > minSheddingDuration)
+}
+
 // divertExcess returns the peer for a read that first would get. Each read draws a number, and goes to the nearest
 // peer whose reported excess is below it. So load moves in growing shares, and only to nodes with less of it.
 func (o *ReadOptions) divertExcess(first *Peer, now clock.Time) *Peer {
@@ -133,7 +148,11 @@ func (o *ReadOptions) divertExcess(first *Peer, now clock.Time) *Peer {
 	if draw >= first.estimateDeclinedShare(now) {
 		return first
 	}
-	for _, peer := range o.rankPeers(make([]*Peer, 0, 16), 0) {
+	attemptCount := 0
+	if o.prefersRemotePeers() {
+		attemptCount = maxLocalAttempts
+	}
+	for _, peer := range o.rankPeers(make([]*Peer, 0, 16), attemptCount) {
 		isRemote, declinedShare := o.isRemote(peer), peer.estimateDeclinedShare(now)
 		if !isRemote {
 			declinedShare *= foreignReadCost

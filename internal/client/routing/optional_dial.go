@@ -46,8 +46,11 @@ func (p *Peer) requestOptionalConnection() {
 	}
 }
 
-func (o *ReadOptions) hasRemoteConnection() bool {
-	return slices.ContainsFunc(o.listRemotePeers(), func(peer *Peer) bool { return peer.isConnected() && !peer.IsEjected() })
+// prefersRemotePeers reports whether a client moves load to the owner in another region before the caches of its own.
+// Those lack the keys, and share the first one's replicas and perhaps its machine.
+func (o *ReadOptions) prefersRemotePeers() bool {
+	isUsable := func(peer *Peer) bool { return peer.isConnected() && !peer.IsEjected() }
+	return o.RequiresFresh && slices.ContainsFunc(o.listRemotePeers(), isUsable)
 }
 
 func (p *Peer) isStandby() bool {

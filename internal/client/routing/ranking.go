@@ -140,7 +140,7 @@ func (o *ReadOptions) selectFirstPeer(now clock.Time) *Peer {
 	first := o.Peers[0]
 	if first.prefetchConnection(now); first.IsEjected() {
 		first = o.replaceEjectedPeer()
-	} else if len(o.Peers)-o.RemotePeerCount > 1 && first.divertsRead(o.Peers[1], now) {
+	} else if len(o.Peers)-o.RemotePeerCount > 1 && first.divertsRead(o.Peers[1], now) && !o.prefersRemotePeers() {
 		return o.Peers[1]
 	}
 	if first.report.Load() != nil {

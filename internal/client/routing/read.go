@@ -184,7 +184,7 @@ func (p *Pool) prepareRead(ctx context.Context, options *ReadOptions, timeout ti
 		r.replyMemory, *replyBuffer = (*replyBuffer)[:0], nil
 	}
 	r.request.Payload = encode(r.request.Payload[:0], limitTimeout(ctx, timeout))
-	r.request.AlarmDelay = max(1, min(options.HedgeDelay+r.peer.estimateMaxLatency(), timeout))
+	r.request.AlarmDelay = max(1, min(options.computeHedgeDelay(r.peer), timeout))
 	return r
 }
 
@@ -272,13 +272,13 @@ func (r *Read) handleOverload(peer *Peer) progress {
 	now := r.pool.clock.Now()
 	excess := peer.estimateExcess(now)
 	if excess == 0 && !peer.isShedding(now) {
-		if r.options.RequiresFresh && !r.isUnsent && r.options.hasRemoteConnection() {
+		if !r.isUnsent && r.options.prefersRemotePeers() {
 			return progressRetriable
 		}
 		return progressRefused
 	}
-	isAvailable := func(other *Peer) bool { return !other.IsEjected() && other.acceptsShedRead(now) }
-	if slices.ContainsFunc(r.options.Peers, isAvailable) {
+	acceptsChargedRetry := func(other *Peer) bool { return other != peer && r.options.acceptsChargedRetry(other, now) }
+	if r.options.hasShedReadTarget(now) || slices.ContainsFunc(r.options.Peers, acceptsChargedRetry) {
 		return progressShed
 	}
 	if r.throttle == &peer.throttle && !r.isUnsent && excess >= minThrottleExcess &&
