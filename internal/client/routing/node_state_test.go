@@ -1,8 +1,10 @@
 package routing
 
 import (
+	"math"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -33,4 +35,34 @@ func TestShedReadIsRetriedUnlessTheOtherNodeIsOverloadedToo(t *testing.T) {
 			assert.Equal(t, test.isRetriable, read.handleOverload(refuser) != progressRefused, name)
 		})
 	}
+}
+
+func TestClientDivertsToConnectedRegionAndRetriesAtNodeThatNoLongerSheds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(&wire.Endpoint{}, wire.ServiceClient, clock.NewRuntime())
+		defer pool.Close()
+		owner, sibling, remote := pool.GetPeer("owner"), pool.GetPeer("sibling"), pool.GetPeer("remote")
+		options := &ReadOptions{Peers: []*Peer{owner, sibling, remote}, RemotePeerCount: 1, RequiresFresh: true}
+		for _, peer := range options.Peers {
+			peer.isRunning.Store(true)
+			peer.link.Store(link{caller: new(wire.Caller)})
+		}
+		remote.confirmedUntil.Store(math.MaxInt64 / 2)
+		reportOverload := func(peer *Peer) {
+			state := lookup.NodeState{Excess: lookup.ExcessSteps - 1, IsShedding: true}
+			peer.report.Store(&stateReport{state, pool.clock.Now()})
+		}
+		reportOverload(owner)
+		for range 100 {
+			assert.NotSame(t, sibling, options.divertExcess(owner, pool.clock.Now()))
+		}
+
+		reportOverload(sibling)
+		reportOverload(remote)
+		read := Read{pool: pool, readState: readState{options: options}}
+		assert.Equal(t, progressRefused, read.handleOverload(owner))
+		time.Sleep(minSheddingDuration + time.Millisecond)
+		reportOverload(owner)
+		assert.Equal(t, progressShed, read.handleOverload(owner))
+	})
 }

@@ -39,6 +39,8 @@ type fakeNode struct {
 	isPaused    atomic.Bool
 	// floorDelay is how long a read with a floor waits for it.
 	floorDelay atomic.Int64
+	// writeDelay applies to each new connection.
+	writeDelay atomic.Int64
 	env        *environment.Environment
 }
 
@@ -347,8 +349,39 @@ func (n *fakeNode) AdmitConnection(ctx context.Context, _ *wire.Conn, _ string) 
 	return ctx, nil
 }
 
-func (*fakeNode) RequireTLS(serve func(context.Context, net.Conn)) func(context.Context, net.Conn) {
-	return serve
+func (n *fakeNode) RequireTLS(serve func(context.Context, net.Conn)) func(context.Context, net.Conn) {
+	return func(ctx context.Context, socket net.Conn) {
+		if delay := time.Duration(n.writeDelay.Load()); delay > 0 {
+			socket = &stallingSocket{Conn: socket, delay: delay}
+		}
+		serve(ctx, socket)
+	}
+}
+
+// stallingSocket delays each write after the handshake.
+type stallingSocket struct {
+	net.Conn
+	delay      time.Duration
+	writeCount atomic.Int32
+}
+
+func (s *stallingSocket) Write(data []byte) (int, error) {
+	if s.writeCount.Add(1) > 1 {
+		time.Sleep(s.delay)
+	}
+	return s.Conn.Write(data)
+}
+
+func TestRoundTripThatIncludesStallDoesNotPreventHedge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, _, readKey := startNodes(t)
+		first.writeDelay.Store(int64(995 * time.Millisecond))
+		first.delay.Store(int64(time.Hour))
+		readKey(0)
+		time.Sleep(10 * time.Second)
+		answer, _ := readKey(0)
+		require.Equal(t, "second", string(answer.Value))
+	})
 }
 
 func TestWaitsForFloorsDoNotEjectPeer(t *testing.T) {
