@@ -21,7 +21,7 @@ const maxRefusalLatency = 450 * time.Millisecond
 const hedgeDialDelay = 250 * time.Millisecond
 
 // lateHedgeDelay is how long a read waits before its hedges get lateHedgeLimit. The hedges of reads that are only
-// overdue use up their limit on a node that is starved or warming, and the other reads would wait there for their timeout.
+// overdue use up their limit on a starved or warming node, and the other reads would wait there for their timeout.
 const lateHedgeDelay = 300 * time.Millisecond
 
 // computeHedgeDelay bounds the peer's part, because the round trip of a new connection can include a long queue.
@@ -280,7 +280,8 @@ func (o *ReadOptions) hasHedgeTarget(first *Peer, elapsed time.Duration, now clo
 func (h *hedger) selectPeer(isRetry bool, runningTime time.Duration, isEligible func(*Peer) bool) (reconnected *Peer) {
 	attemptCount := len(h.attempts)
 	isOverloaded := func(i int) bool { return h.batch.Items[i].Code == lookup.CodeOverloaded }
-	if (runningTime >= lateHedgeDelay || slices.ContainsFunc(h.itemIndexes, isOverloaded)) && h.options.prefersRemotePeers() {
+	isLate := runningTime >= lateHedgeDelay
+	if (isLate || slices.ContainsFunc(h.itemIndexes, isOverloaded)) && h.options.prefersRemotePeers() {
 		attemptCount = maxLocalAttempts
 	}
 	for _, peer := range h.options.rankPeers(make([]*Peer, 0, 16), attemptCount) {

@@ -133,7 +133,7 @@ func (o *ReadOptions) hasShedReadTarget(now clock.Time) bool {
 	return slices.ContainsFunc(o.Peers, func(peer *Peer) bool { return !peer.IsEjected() && peer.acceptsShedRead(now) })
 }
 
-// acceptsChargedRetry reports whether peer may get a client's shed read from the RetryBudget, although it has an excess.
+// acceptsChargedRetry reports whether peer may get a client's shed read from the RetryBudget, despite its excess.
 // That decays for seconds after the node has stopped shedding.
 func (o *ReadOptions) acceptsChargedRetry(peer *Peer, now clock.Time) bool {
 	report := peer.report.Load()
