@@ -60,7 +60,7 @@ func TestLagCostsNoMoreThanHealth(t *testing.T) {
 }
 
 func TestWindowCoversRemoteReplicaWhoseLagBeganEarlier(t *testing.T) {
-	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+	runWithCluster(t, "", 1, func(_ *testing.T, c *testCluster) {
 		c.source.hasTokens.Store(false)
 		upstreams := &c.caches[0].layout.Load().getBaseDataset().upstreams
 		nodes := slices.Clone(upstreams.Load().nodes)
