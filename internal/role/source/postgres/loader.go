@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -22,11 +23,28 @@ const (
 	// A failed load, or one that another connector runs, is tried again after a delay that doubles between these.
 	minLoadRetryDelay = 250 * time.Millisecond
 	maxLoadRetryDelay = 8 * time.Second
+	// yieldDelay is how long a load waits for writers before it leaves its connection to another table.
+	yieldDelay = time.Second
 	// keepAliveInterval is well below idleTimeout.
 	keepAliveInterval = 2 * time.Second
 )
 
-var errLoadedElsewhere = errors.New("another connector loads the table")
+var (
+	errLoadedElsewhere = errors.New("another connector loads the table")
+	errOpenWriters     = errors.New("it waits for open transactions that have written to the table")
+)
+
+// loaderLimit admits maxLoaderCount loaders, in the order of their arrival.
+type loaderLimit struct {
+	*semaphore.Weighted
+	queuedCount atomic.Int32
+}
+
+func (l *loaderLimit) acquireConnection(ctx context.Context) bool {
+	l.queuedCount.Add(1)
+	defer l.queuedCount.Add(-1)
+	return l.Acquire(ctx, 1) == nil
+}
 
 // loader brings one table up to date beside the stream. It emits only the rows that differ from the Store.
 type loader struct {
@@ -37,6 +55,9 @@ type loader struct {
 	encoding textEncoding
 	// skipsLock says that the backend of an earlier loader may hold the advisory lock without end.
 	skipsLock bool
+	limit     *loaderLimit
+	// writers is nil, or holds the transactions for which this or an earlier loader of the same load has last waited.
+	writers []string
 
 	lastPatchLSN pglogrepl.LSN
 	nextPatchAt  time.Time
@@ -48,7 +69,7 @@ type loader struct {
 func (s *session) runLoaders(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	connections, stopFunctions := semaphore.NewWeighted(maxLoaderCount), map[string]func(){}
+	limit, stopFunctions := &loaderLimit{Weighted: semaphore.NewWeighted(maxLoaderCount)}, map[string]func(){}
 	for {
 		tables, changed := s.tables.Watch()
 		ended := maps.Clone(stopFunctions)
@@ -57,7 +78,7 @@ func (s *session) runLoaders(ctx context.Context) error {
 			if delete(ended, loadID); stopFunctions[loadID] == nil {
 				workerCtx, cancel := context.WithCancel(ctx)
 				stopFunctions[loadID] = cancel
-				workers.Go(func() { s.maintainTable(workerCtx, table, connections) })
+				workers.Go(func() { s.maintainTable(workerCtx, table, limit) })
 			}
 		}
 		for loadID, stop := range ended {
@@ -73,7 +94,7 @@ func (s *session) runLoaders(ctx context.Context) error {
 }
 
 // maintainTable completes the load of first, and then reads incomplete rows again and cleans up staged ones.
-func (s *session) maintainTable(ctx context.Context, first *tableState, connections *semaphore.Weighted) {
+func (s *session) maintainTable(ctx context.Context, first *tableState, limit *loaderLimit) {
 	name, loadID := first.name, first.getLoadID()
 	discardLog := func() {
 		if log := first.takeBacklogLog(); log != nil {
@@ -83,6 +104,7 @@ func (s *session) maintainTable(ctx context.Context, first *tableState, connecti
 	defer discardLog()
 	defer s.loadDelayCauses.Delete(loadID)
 	defer s.restorations.Delete(loadID)
+	var writers []string
 	for delay, hasStalled := time.Duration(0), false; watch.Sleep(ctx, delay); {
 		table, err := s.tables.Load()[name], error(nil)
 		if table.getLoadID() != loadID {
@@ -91,11 +113,14 @@ func (s *session) maintainTable(ctx context.Context, first *tableState, connecti
 			discardLog()
 		}
 		needsRepair := table.Shape != nil && s.failedRows.listIncompleteKeys(name, 1) != nil
-		if (table.isLoading() || table.needsCleanup() || needsRepair) && connections.Acquire(ctx, 1) == nil {
-			l := &loader{session: s, table: table, skipsLock: hasStalled}
+		if (table.isLoading() || table.needsCleanup() || needsRepair) && limit.acquireConnection(ctx) {
+			l := &loader{session: s, table: table, skipsLock: hasStalled, limit: limit, writers: writers}
 			err = l.reader.runWithTimeout(ctx, s.loadSilenceTimeout, l.run)
 			hasStalled = hasStalled || errors.Is(err, errSilence)
-			connections.Release(1)
+			if writers = nil; errors.Is(err, errOpenWriters) {
+				writers, err = l.writers, nil
+			}
+			limit.Release(1)
 		}
 		delay = min(max(2*delay, minLoadRetryDelay), maxLoadRetryDelay)
 		if err == nil {

@@ -181,3 +181,34 @@ func TestLargeTableIsReadOnSeveralConnections(t *testing.T) {
 	f.server.Execute("ALTER TABLE prices ALTER cents TYPE integer USING -cents")
 	c.requireRowsOfQuery(valueSQL)
 }
+
+func TestLoadsThatWaitForWritersBlockNoOtherLoad(t *testing.T) {
+	t.Parallel()
+	schema, mappings, migration := plainTable, `tables: [{from: prices, key: "price:id", value: cents}`, "BEGIN;"
+	var names []string
+	for i := range maxLoaderCount {
+		name := fmt.Sprint("waiting", i)
+		schema += "; CREATE TABLE " + name + " (id integer PRIMARY KEY)"
+		mappings += fmt.Sprintf(`, {from: %[1]s, key: "%[1]s:id"}`, name)
+		migration, names = migration+"ALTER TABLE "+name+" ALTER id TYPE bigint;", append(names, name)
+	}
+	f := newFixture(t, schema, mappings+"]")
+	c := f.startConnector("a").waitUntilFresh()
+	// The lock delays the records until the writer is open.
+	holder := f.connect("BEGIN; SELECT FROM freshpath.system_rows WHERE name = 'table:waiting0' FOR UPDATE")
+	writer := f.connect(migration + "COMMIT; BEGIN; LOCK " + strings.Join(names, ", ") + " IN ROW EXCLUSIVE MODE")
+	f.execute(holder, "COMMIT")
+	for _, name := range names {
+		c.waitUntil("the wait of table "+name, func() bool {
+			_, isWaiting := c.loadDelayCauses.Load(c.tables.Load()[name].getLoadID())
+			return isWaiting
+		})
+	}
+	f.server.Execute("ALTER TABLE prices ALTER cents TYPE bigint USING 7")
+	c.requireRows("price:1", "7")
+
+	f.execute(writer, "COMMIT")
+	for _, name := range names {
+		c.waitUntil("the load of table "+name, func() bool { return !c.tables.Load()[name].isLoading() })
+	}
+}

@@ -270,20 +270,21 @@ func (r *tableReader) readInChunks(ctx context.Context, sink *tableSink, runHelp
 }
 
 // waitForWriters returns once the transactions that wrote to the table before the load began have ended. Their earlier
-// changes reach the Store only through the load. No other transaction matters.
+// changes reach the Store only through the load. No other transaction matters. It returns errOpenWriters if another
+// table needs the connection.
 func (l *loader) waitForWriters(ctx context.Context) error {
-	defer l.loadDelayCauses.Delete(l.table.getLoadID())
-	var writers []string
 	leafOIDs := listLeaves(l.table.Shape, l.table.start.Backlog.AddedLeaves)
-	for {
+	for startedAt := time.Now(); ; watch.Sleep(ctx, loadPollInterval/4) {
 		var processIDs string
-		err := l.conn.QueryRow(ctx, writersSQL, leafOIDs, writers).Scan(&writers, &processIDs)
-		if err != nil || len(writers) == 0 {
+		err := l.conn.QueryRow(ctx, writersSQL, leafOIDs, l.writers).Scan(&l.writers, &processIDs)
+		if err != nil || len(l.writers) == 0 {
+			l.loadDelayCauses.Delete(l.table.getLoadID())
 			return err
 		}
-		l.loadDelayCauses.Store(l.table.getLoadID(),
-			"it waits for open transactions that have written to the table, with pid "+processIDs)
-		watch.Sleep(ctx, loadPollInterval/4)
+		l.loadDelayCauses.Store(l.table.getLoadID(), errOpenWriters.Error()+", with pid "+processIDs)
+		if l.limit.queuedCount.Load() > 0 && time.Since(startedAt) > yieldDelay {
+			return errOpenWriters
+		}
 	}
 }
 
