@@ -23,9 +23,11 @@ const (
 	// maxSparseFillBytes to the process.
 	minDenseBytes, minSparseBytes = extentBytes * 7 / 8, extentBytes / 4
 	maxSparseFillBytes            = 8 << 20
-	// Accesses to an extent wait while the kernel copies it, so collapseInterval separates two copies.
-	collapseInterval = 200 * time.Millisecond
-	sweepInterval    = 2 * time.Second
+	// Accesses to an extent wait while the kernel copies it. So a pause of pauseFactor times its duration follows each
+	// collapse, which keeps them out of the 99th percentile.
+	pauseFactor                        = 200
+	minCollapsePause, maxCollapsePause = 100 * time.Millisecond, 10 * time.Second
+	sweepInterval                      = 2 * time.Second
 
 	// These are the request and the categories of PAGEMAP_SCAN(2const).
 	pageScanRequest                       = 0xc0606610
@@ -58,7 +60,9 @@ func CollapseHeapPages(ctx context.Context, nodeName string, logger *slog.Logger
 	heapAnchor = new(int64)
 	anchor := uint64(uintptr(unsafe.Pointer(heapAnchor)))
 	mappedBytes := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
-	collapser, err := newPageCollapser(func() bool { return watch.WaitForTick(ctx, nodeName, collapseInterval) })
+	collapser, err := newPageCollapser(func(duration time.Duration) bool {
+		return watch.Sleep(ctx, min(max(minCollapsePause, pauseFactor*duration), maxCollapsePause))
+	})
 	if err == nil {
 		defer func() { _ = collapser.pageMap.Close() }()
 	}
@@ -75,13 +79,13 @@ func CollapseHeapPages(ctx context.Context, nodeName string, logger *slog.Logger
 // pageCollapser moves memory of its process to huge pages.
 type pageCollapser struct {
 	pageMap *os.File
-	// waitForTurn follows each collapse. It reports false to end the sweep.
-	waitForTurn     func() bool
+	// waitForTurn follows each collapse, with its duration. It reports false to end the sweep.
+	waitForTurn     func(duration time.Duration) bool
 	sparseFillBytes uint64
 	regions         [256]pageRegion
 }
 
-func newPageCollapser(waitForTurn func() bool) (*pageCollapser, error) {
+func newPageCollapser(waitForTurn func(time.Duration) bool) (*pageCollapser, error) {
 	pageMap, err := os.Open(pageMapPath)
 	return &pageCollapser{pageMap: pageMap, waitForTurn: waitForTurn}, err
 }
@@ -97,12 +101,13 @@ func (c *pageCollapser) sweepAddresses(start, end uint64) error {
 		if residentBytes < minDenseBytes {
 			c.sparseFillBytes += extentBytes - residentBytes
 		}
+		startedAt := time.Now()
 		// Other errors are temporary, such as a lack of free huge pages.
 		_, _, errno := unix.Syscall(unix.SYS_MADVISE, uintptr(start), extentBytes, unix.MADV_COLLAPSE)
 		if errno == unix.EINVAL {
 			return os.NewSyscallError("madvise", errno)
 		}
-		if !c.waitForTurn() {
+		if !c.waitForTurn(time.Since(startedAt)) {
 			break
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -30,7 +31,7 @@ func TestSweepCollapsesExtentsWithinItsMemoryLimit(t *testing.T) {
 	}
 
 	collapseCount := 0
-	collapser, err := newPageCollapser(func() bool { collapseCount++; return true })
+	collapser, err := newPageCollapser(func(time.Duration) bool { collapseCount++; return true })
 	require.NoError(t, err)
 	defer func() { _ = collapser.pageMap.Close() }()
 	start := uint64(uintptr(unsafe.Pointer(&extents[0])))
