@@ -206,7 +206,7 @@ func (c *cluster) runSourceOutage() {
 	for _, name := range []string{"2-5 s after the first watermark", "5-8 s after the first watermark"} {
 		p := c.measurePhase(name, 3*time.Second)
 		c.expectFreshReads(p)
-		// The standard deviation of the number of arrivals in such a phase is 2.4%.
+		// The standard deviation of the number of arrivals in such a phase is 3.3%.
 		if rate := p.computeWriteRate(); rate < 0.92*c.plan.rates.Writes {
 			c.addFailure("%s: %.0f writes/s acknowledged of %.0f offered: %.300s", name, rate, c.plan.rates.Writes, p.Writes.Refusal)
 		}
