@@ -119,5 +119,17 @@ Counting the packets by link, service and kind of frame found these causes:
 **The cost.** On a displaced stream, a read without a floor sees a change up to 100 ms later, at the same age, and one with a floor can wait for a local round trip. If the whole source fails during a lag,
 heads and displaced streams can lack its last 100 ms of changes until it returns. That had ruled out slower heads before, but without them a lag in which every stream is displaced exceeds the limit.
 
+On the final code, seeds 1 to 12 of all four scenarios pass. The highest ratios are 1.07 for the source's CPU, 1.02 for its packets and for any other role, and 1.27 for the read p99.
+The lowest write rate after an outage is 277 against a limit of 276, but the offered rate itself has a deviation of 10. Seed 1, which the test uses, has 303 to 308.
+
+| `watches --duration 6s`, three runs on four cores that also ran other tests | commit to change, p50 ms | p99 ms | other reads, p99 ms |
+| --- | --- | --- | --- |
+| `--caches 12 --connections 2000`, with the rule of ten subscribers | 58-61 | 109-116 | 10-23 |
+| The same, now | 7-11 | 18-30 | 9-15 |
+| `--caches 3`, with that rule, which did not apply there, and the data in memory | 5-6 | 69-117 | 36-96 |
+| The same, now | 5-6 | 54-143 | 29-142 |
+
+With three caches the p99 follows that of the other reads, so it measures the shared cores. Nine more runs with the data on a disk gave 39 to 289 ms. The 31 ms of a quiet host was not measured again.
+
 **Why the checkout's path matters** is not proven. A run of this test exceeds its 2 GiB, so it has garbage collections, at times that depend on the build, and the overlay's numbers of pointers assume that no address is reused.
 Two builds with equal logs diverged only late in the calibration, near the first collection. Any such difference used to select between the leader's two rates.
