@@ -1,6 +1,7 @@
 package freshpath_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net"
@@ -36,8 +37,8 @@ type fakeCluster struct {
 	asOf       freshness.CommitIndex
 	age        time.Duration
 	replyDelay time.Duration
-	// byteDelay is added to it for each byte.
-	byteDelay time.Duration
+	// byteDelay is added to it for each byte, and stockDelay for each answer for the key stock:1.
+	byteDelay, stockDelay time.Duration
 	// reachesFloors raises the as-of of each answer to its floor.
 	reachesFloors bool
 	// results are returned by successive commits; the last one repeats.
@@ -146,7 +147,10 @@ func (s delayedSocket) Write(data []byte) (int, error) {
 func (s delayedSocket) Read(data []byte) (int, error) {
 	count, err := s.Conn.Read(data)
 	var delay time.Duration
-	s.cluster.update(func() { delay = s.cluster.replyDelay + time.Duration(count)*s.cluster.byteDelay })
+	s.cluster.update(func() {
+		delay = s.cluster.replyDelay + time.Duration(count)*s.cluster.byteDelay +
+			time.Duration(bytes.Count(data[:count], []byte("stock:1")))*s.cluster.stockDelay
+	})
 	if err == nil {
 		time.Sleep(delay)
 	}

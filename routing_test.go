@@ -244,8 +244,8 @@ func TestQueueInTheNetworkIsRefusedAtOnceAndEnds(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
 		cluster.stops[1]()
 		cluster.stops[2]()
-		// The link carries about 10,000 replies a second.
-		cluster.update(func() { cluster.byteDelay = 3500 * time.Nanosecond })
+		// The link carries 10,000 replies a second, with or without the bytes of a lookup.NodeState.
+		cluster.update(func() { cluster.stockDelay = time.Second / 10_000 })
 		const interval = 50 * time.Microsecond
 		var reads sync.WaitGroup
 		var freshCount, refusalCount atomic.Int64
