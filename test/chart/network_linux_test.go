@@ -17,7 +17,7 @@ import (
 
 const (
 	// bridgeAddress is that of the test process, and of its DNS server, on the network of the pods.
-	bridgeAddress = "10.77.0.1"
+	bridgeAddress = "10.244.0.1"
 	// A change of the endpoints reaches DNS after dnsDelay, and the routes of a Service after routeDelay.
 	dnsDelay   = 2 * time.Second
 	routeDelay = 500 * time.Millisecond
@@ -49,7 +49,7 @@ func startNetwork() error {
 // createPodNetwork returns a new address. It also names the pod's network namespace and its link to the bridge.
 func createPodNetwork() (address string, err error) {
 	index := podAddressCount.Add(1)
-	address = fmt.Sprintf("10.77.%d.%d", 1+index/250, 1+index%250)
+	address = fmt.Sprintf("10.244.%d.%d", 1+index/250, 1+index%250)
 	return address, runScript(`ip netns add $1; ip link add name $1 up master pods type veth peer name eth0 netns $1
 		ip -n $1 address add $1/16 dev eth0; ip -n $1 link set eth0 up; ip -n $1 link set lo up`, address)
 }
