@@ -81,10 +81,10 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	} else {
 		err = printVerifyReport(&report)
 	}
-	return cmp.Or(runErr, err, c.judgeReport(&report))
+	return cmp.Or(runErr, err, c.checkReport(&report))
 }
 
-func (c *verifyCommand) judgeReport(report *verify.Report) error {
+func (c *verifyCommand) checkReport(report *verify.Report) error {
 	switch {
 	case report.ViolationCount > 0:
 		return fmt.Errorf("violation_count=%d: answers contradict the source", report.ViolationCount)

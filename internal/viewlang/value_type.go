@@ -58,7 +58,7 @@ type valueType struct {
 	keyColumn string
 	// partName is the column or the placeholder of a key part.
 	partName string
-	// isDeclared says that only a declaration vouches for the value, so it must be checked and can have any spelling.
+	// isDeclared says that the type comes only from a declaration, so the value must be checked and can have any spelling.
 	isDeclared bool
 	// isWholeText says that the value is a whole row that is text, even where it is valid JSON.
 	isWholeText bool

@@ -22,9 +22,9 @@ func (f *Forwarder) hashConnection(connection commit.Connection) uint64 {
 	return maphash.Comparable(f.history.seed, connection)
 }
 
-// isOvertakenLocally reports whether another connection of this cache has changed a key of request since entry was sent.
+// hasLocalConcurrentWrite reports whether another connection of this cache has changed a key of request since entry was sent.
 // A cache that was busy or paused reads its connections in any order. The caller holds the mutex.
-func (f *Forwarder) isOvertakenLocally(request *commit.Request, entry *submission) bool {
+func (f *Forwarder) hasLocalConcurrentWrite(request *commit.Request, entry *submission) bool {
 	isByOtherConnection, _ := f.history.findChanges(request, f.hashConnection(entry.connection), entry.sentAfter)
 	return isByOtherConnection || f.history.mayLackChanges(f.hashConnection(entry.connection), entry.sentAfter)
 }
@@ -32,8 +32,8 @@ func (f *Forwarder) isOvertakenLocally(request *commit.Request, entry *submissio
 // closedClient is what a confirmation states of a request that may be abandoned. A half-close counts.
 type closedClient struct {
 	sentAfter clock.Time
-	// isOvertakenLocally says that another connection of the same cache has since changed one of the request's keys.
-	isOvertakenLocally bool
+	// hasLocalConcurrentWrite says that another connection of the same cache has since changed one of the request's keys.
+	hasLocalConcurrentWrite bool
 }
 
 // answerChallenge confirms batch, which is nil if it is resolved, once each of its connections is known to be open or
@@ -94,7 +94,7 @@ func (f *Forwarder) encodeClosedClients(batch *pendingBatch, areOpen map[commit.
 		if entry := &batch.submissions[index]; !areOpen[entry.connection] {
 			entry.mayBeWithdrawn = true
 			buffer = codec.AppendUint(codec.AppendUint(buffer, index), subtractDrift(entry.sentAfter.Sub(batch.sentAfter)))
-			buffer = codec.AppendBool(buffer, request.Decode(encodedRequest) == nil && f.isOvertakenLocally(&request, entry))
+			buffer = codec.AppendBool(buffer, request.Decode(encodedRequest) == nil && f.hasLocalConcurrentWrite(&request, entry))
 		}
 		index++
 	}
@@ -109,7 +109,7 @@ func decodeClosedClients(confirmation *attempt) (clients map[int]closedClient) {
 				clients = map[int]closedClient{}
 			}
 			index := int(decoder.ReadUint())
-			clients[index] = closedClient{sentAfter: confirmation.sentAfter.Add(decoder.ReadDuration()), isOvertakenLocally: decoder.ReadBool()}
+			clients[index] = closedClient{sentAfter: confirmation.sentAfter.Add(decoder.ReadDuration()), hasLocalConcurrentWrite: decoder.ReadBool()}
 		}
 	}
 	return clients

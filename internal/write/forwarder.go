@@ -198,7 +198,7 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 	case target.queuedCost >= maxLaneCost:
 		reason := fmt.Sprintf("overloaded: queued_bytes=%d wait for the source on this cache, the limit is %d", target.queuedCost, maxLaneCost)
 		return commit.Result{Code: commit.CodeOverloaded, Reason: reason}
-	case entry.connection != nil && f.isOvertakenLocally(request, &entry):
+	case entry.connection != nil && f.hasLocalConcurrentWrite(request, &entry):
 		if entry.needsProbe = entry.connection.MayHideClose(); entry.connection.HasPeerClosed() {
 			return commit.Result{Code: commit.CodeUnconfirmed, Reason: reasonWithdrawn}
 		}

@@ -104,8 +104,8 @@ func (q *holdQueue) findKeyBlockers(next *attempt, now clock.Time) (blockers []*
 	return blockers
 }
 
-// isOvertaken reports whether a request of next, other than those of closedClients, was overtaken from since on.
-func (q *holdQueue) isOvertaken(next *attempt, since clock.Time, closedClients map[int]closedClient) bool {
+// hasConcurrentWrite reports whether a request of next, other than those of closedClients, was overtaken from since on.
+func (q *holdQueue) hasConcurrentWrite(next *attempt, since clock.Time, closedClients map[int]closedClient) bool {
 	index := 0
 	for encodedRequest := range SplitList(next.Requests) {
 		if _, isClosed := closedClients[index]; !isClosed && !isFenced(encodedRequest) {
@@ -122,7 +122,7 @@ func (q *holdQueue) isOvertaken(next *attempt, since clock.Time, closedClients m
 func (q *holdQueue) holdAttempt(next *attempt, now clock.Time) bool {
 	sessionBlockers := appendBlocker(appendBlocker(nil, q.bySession[next.Session]), q.bySession[next.GetInteractiveSession()])
 	keyBlockers := q.findKeyBlockers(next, now)
-	if len(sessionBlockers)+len(keyBlockers) == 0 && !next.needsChallenge && !q.isOvertaken(next, next.sentAfter, nil) {
+	if len(sessionBlockers)+len(keyBlockers) == 0 && !next.needsChallenge && !q.hasConcurrentWrite(next, next.sentAfter, nil) {
 		return false
 	}
 	held := &heldAttempt{attempt: next, challengeRoute: next.origin, heldAt: now, reservedUntil: now, sessionBlockers: sessionBlockers, keyBlockers: keyBlockers, windowCost: next.cost}
@@ -161,7 +161,7 @@ func (q *holdQueue) sendChallenge(held *heldAttempt, now clock.Time) {
 // repeatChallenge challenges held again, and reports true, if a write that reached the leader after the last challenge
 // has overtaken a request with a waiting client. That client can have closed its connection since, and sent that write.
 func (q *holdQueue) repeatChallenge(held *heldAttempt, now clock.Time) bool {
-	if !q.isOvertaken(held.attempt, held.challengedAt+1, held.closedClients) {
+	if !q.hasConcurrentWrite(held.attempt, held.challengedAt+1, held.closedClients) {
 		return false
 	}
 	q.sendChallenge(held, now)
@@ -212,7 +212,7 @@ func (q *holdQueue) withdrawRequests(held *heldAttempt) {
 	for encodedRequest := range SplitList(held.Requests) {
 		if client, isClosed := held.closedClients[index]; isClosed {
 			_, isByOtherCache := q.history.checkRequest(encodedRequest, held.Session, client.sentAfter)
-			if isPassed, _ := q.history.checkRequest(encodedRequest, held.Session, held.challengedAt+1); isPassed || isByOtherCache || client.isOvertakenLocally {
+			if isPassed, _ := q.history.checkRequest(encodedRequest, held.Session, held.challengedAt+1); isPassed || isByOtherCache || client.hasLocalConcurrentWrite {
 				encodedRequest = nil
 			}
 		}

@@ -18,7 +18,7 @@ const (
 )
 
 // The interactive minLimit lets a new leader take its backlog in a few round trips, and its pacingCredit that of
-// a pause. Bulk transactions have the lower targets, so they give way first.
+// a pause. Bulk transactions have the lower targets, so they are throttled first.
 var laneSettings = [laneCount]attemptQueue{
 	laneInteractive: {
 		window: window{minLimit: 2 << 20, margin: 15 * time.Millisecond}, pacingCredit: 200 * time.Millisecond,
@@ -48,7 +48,7 @@ type Latencies struct {
 	// Base is the part of a commit's latency that does not depend on the load, such as the round trip to a quorum.
 	Base time.Duration
 	// LogDelay is how much longer the log has recently taken, as with a slow disk. Group commit keeps its
-	// throughput then, so only bulk transactions give way.
+	// throughput then, so only bulk transactions are throttled.
 	LogDelay time.Duration
 }
 
@@ -120,7 +120,7 @@ func (s *scheduler) addAttempts(attempts []attempt) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	interactive, bulk := &s.queues[laneInteractive], &s.queues[laneBulk]
-	// An import into an otherwise idle cluster has no transactions to give way to.
+	// An import into an otherwise idle cluster delays no other transactions.
 	if bulk.delayTarget = laneSettings[laneBulk].delayTarget; s.env.Clock.Now().Sub(interactive.updatedAt) > time.Second {
 		bulk.delayTarget = interactive.delayTarget
 	}

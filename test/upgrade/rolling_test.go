@@ -85,7 +85,7 @@ func TestRollingUpgrade(t *testing.T) {
 				for i, victim := range victims {
 					c.roll([]string{next, previous}[i%2], victim)
 				}
-				c.finalize()
+				c.finalizeVersion()
 				c.requirePreviousIsRefused()
 			})
 		})
@@ -243,7 +243,7 @@ func (c *cluster) roll(executable, victimSelector string) {
 	c.requireVersions(executable, c.previous)
 }
 
-func (c *cluster) finalize() {
+func (c *cluster) finalizeVersion() {
 	require.Contains(c.t, c.runCommand(0, "status"), "`freshpath cluster finalize` turns on")
 	builder := c.findNode("view")
 	c.runCommand(0, "fault kill "+builder.Name)

@@ -151,13 +151,13 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 		}
 	}
 	// The nodes of an interrupted run have left the topology, but clients may still use them.
-	departures := listDepartures(previous, edited)
+	deactivatedNodes := listDeactivatedNodes(previous, edited)
 	for _, name := range slices.Concat(change.Drain, change.Remove) {
-		if member, err := document.FindListedOrRemovedNode(name); err == nil && !slices.ContainsFunc(departures, func(other topology.Node) bool { return other.Name == name }) {
-			departures = append(departures, member)
+		if member, err := document.FindListedOrRemovedNode(name); err == nil && !slices.ContainsFunc(deactivatedNodes, func(other topology.Node) bool { return other.Name == name }) {
+			deactivatedNodes = append(deactivatedNodes, member)
 		}
 	}
-	return f.waitForDepartures(ctx, departures)
+	return f.waitUntilUnused(ctx, deactivatedNodes)
 }
 
 // submitChange checks change against f.Document, and stores it. If the source refuses it after another change of the
@@ -200,8 +200,8 @@ func (f *Fleet) computeSubmitTimeout(ctx context.Context) time.Duration {
 
 // listRequiredNodes returns the names of the alternatives of the nodes that leave.
 func listRequiredNodes(previous, next *topology.Map) (names []string) {
-	for _, departure := range listDepartures(previous, next) {
-		alternatives, _ := listAlternatives(next, departure)
+	for _, deactivatedNode := range listDeactivatedNodes(previous, next) {
+		alternatives, _ := listAlternatives(next, deactivatedNode)
 		for _, alternative := range alternatives {
 			names = append(names, alternative.Name)
 		}
@@ -231,8 +231,8 @@ func (f *Fleet) waitForSourceRemovals(ctx context.Context) error {
 	return nil
 }
 
-// listDepartures returns the nodes that are active in previous and not in next.
-func listDepartures(previous, next *topology.Map) []topology.Node {
+// listDeactivatedNodes returns the nodes that are active in previous and not in next.
+func listDeactivatedNodes(previous, next *topology.Map) []topology.Node {
 	return previous.SelectNodes(func(before *topology.Node) bool {
 		after, isFound := next.FindNode(before.Name)
 		return !isFound || after.State != topology.StateActive
@@ -259,17 +259,17 @@ func (f *Fleet) waitForRedisClients(ctx context.Context, nodes []topology.Node) 
 	}
 }
 
-func (f *Fleet) waitForDepartures(ctx context.Context, departures []topology.Node) error {
-	departed := &topology.Map{Nodes: departures}
-	if departed.HasRole(topology.RoleCache) && !watch.Sleep(ctx, clientRefreshDelay) {
+func (f *Fleet) waitUntilUnused(ctx context.Context, deactivatedNodes []topology.Node) error {
+	deactivated := &topology.Map{Nodes: deactivatedNodes}
+	if deactivated.HasRole(topology.RoleCache) && !watch.Sleep(ctx, clientRefreshDelay) {
 		return context.Cause(ctx)
 	}
-	if usedNodes := f.waitForRedisClients(ctx, departures); ctx.Err() != nil {
+	if usedNodes := f.waitForRedisClients(ctx, deactivatedNodes); ctx.Err() != nil {
 		return context.Cause(ctx)
 	} else if len(usedNodes) > 0 {
 		f.printLine("Redis clients still use these nodes, and can lose commands when they stop: %s", formatNames(usedNodes))
-	} else if len(departures) > 0 {
-		f.printLine("no longer in use, and safe to stop: %s", formatNames(departures))
+	} else if len(deactivatedNodes) > 0 {
+		f.printLine("no longer in use, and safe to stop: %s", formatNames(deactivatedNodes))
 	}
 	return nil
 }

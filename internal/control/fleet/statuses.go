@@ -129,25 +129,25 @@ func describeUnreadyOrOlder(status node.Status, maxAge time.Duration) string {
 // alternatives are not.
 func checkReadiness(ctx context.Context, previous, next *topology.Map) error {
 	compareViews := newViewComparison(ctx, previous)
-	arrivals := slices.DeleteFunc(listDepartures(next, previous), func(member topology.Node) bool { return member.Role == topology.RoleSource })
-	if pendingNodes := findPendingNodes(ctx, arrivals, compareViews(describeUnready)); len(pendingNodes) > 0 {
+	activatedNodes := slices.DeleteFunc(listDeactivatedNodes(next, previous), func(member topology.Node) bool { return member.Role == topology.RoleSource })
+	if pendingNodes := findPendingNodes(ctx, activatedNodes, compareViews(describeUnready)); len(pendingNodes) > 0 {
 		return fmt.Errorf("these nodes would be used before they are ready; start them first, or pass --force:\n%s", formatPendingNodes(pendingNodes))
 	}
-	departures, checks := listDepartures(previous, next), map[string]statusCheck{}
-	findPendingNodes(ctx, departures, compareViews(func(member topology.Node, status node.Status) string {
+	deactivatedNodes, checks := listDeactivatedNodes(previous, next), map[string]statusCheck{}
+	findPendingNodes(ctx, deactivatedNodes, compareViews(func(member topology.Node, status node.Status) string {
 		// A source member that lags is no part of the majority, but any other node still answers reads.
 		if status.IsCurrent() || status.IsReady && member.Role != topology.RoleSource {
 			checks[member.Name] = compareViews(newReadinessCheck(status))
 		}
 		return ""
 	}))
-	for _, departure := range departures {
-		if checks[departure.Name] == nil {
+	for _, deactivatedNode := range deactivatedNodes {
+		if checks[deactivatedNode.Name] == nil {
 			continue
 		}
-		alternatives, neededCount := listAlternatives(next, departure)
-		if pendingNodes := findPendingNodes(ctx, alternatives, checks[departure.Name]); len(pendingNodes) > 0 && len(alternatives)-len(pendingNodes) < neededCount {
-			return fmt.Errorf("too few ready nodes would remain without %s; repair these first, or pass --force:\n%s", departure.Name, formatPendingNodes(pendingNodes))
+		alternatives, neededCount := listAlternatives(next, deactivatedNode)
+		if pendingNodes := findPendingNodes(ctx, alternatives, checks[deactivatedNode.Name]); len(pendingNodes) > 0 && len(alternatives)-len(pendingNodes) < neededCount {
+			return fmt.Errorf("too few ready nodes would remain without %s; repair these first, or pass --force:\n%s", deactivatedNode.Name, formatPendingNodes(pendingNodes))
 		}
 	}
 	if previous.HasHead() && !next.HasHead() {

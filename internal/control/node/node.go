@@ -82,7 +82,7 @@ type Options struct {
 	PostgresURL string
 	// VolatileDirectory is environment.Environment.VolatileDirectory. It is created if it is set.
 	VolatileDirectory string
-	// ClaimEvidence, if set, makes VolatileDirectory the only one that vouches for this member. It runs once the
+	// ClaimEvidence, if set, makes VolatileDirectory the only one that is valid evidence for this member. It runs once the
 	// cluster ID is known. isOpen says that the member already uses its own.
 	ClaimEvidence func(clusterID string, self topology.Node, isOpen bool) error
 	// ListenHost replaces the host of the node's own addresses when it listens.
@@ -135,9 +135,9 @@ type node struct {
 	// startID differs between two runs.
 	startID string
 	// ctx ends after the caller's does, or when a task fails.
-	ctx           context.Context
-	tasks         *errgroup.Group
-	versionKeeper *versionKeeper
+	ctx             context.Context
+	tasks           *errgroup.Group
+	versionRecorder *versionRecorder
 	// cacheHTTP is nil in any other role.
 	cacheHTTP *httpapi.Server
 	// started is nil until the role is constructed.
@@ -174,7 +174,7 @@ func Run(ctx context.Context, options Options) error {
 		}
 		cancel()
 	})()
-	n.tasks.Go(func() error { return n.versionKeeper.run(n.ctx) })
+	n.tasks.Go(func() error { return n.versionRecorder.run(n.ctx) })
 	n.tasks.Go(n.start)
 	if err := n.tasks.Wait(); err != nil && ctx.Err() == nil {
 		if options.AllowsRestart && errors.Is(err, consensus.ErrRestartRequired) {
@@ -201,7 +201,7 @@ func newNode(ctx context.Context, options Options, directory *dataDirectory) (*n
 	if err := directory.bindClusterID(n.env.Endpoint); err != nil {
 		return nil, err
 	}
-	if n.versionKeeper, err = newVersionKeeper(n.env, directory, options.ClusterVersions); err != nil {
+	if n.versionRecorder, err = newVersionRecorder(n.env, directory, options.ClusterVersions); err != nil {
 		return nil, err
 	}
 	n.env.Endpoint.GetObservation = n.getObservation
@@ -264,7 +264,7 @@ func (n *node) start() error {
 		return err
 	}
 	n.settings.Refresh(n.ctx)
-	if err := n.versionKeeper.unsupported.Load(); err != nil {
+	if err := n.versionRecorder.unsupported.Load(); err != nil {
 		return err
 	}
 	if err := n.startRole(); err != nil {

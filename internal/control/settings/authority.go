@@ -30,8 +30,8 @@ const (
 // errRetryable marks a Change that was not refused, and that this or another member may yet accept.
 var errRetryable = errors.New("the source cannot commit now")
 
-// errOvertaken is the errRetryable of a Change whose sender connected before another operator's was stored.
-var errOvertaken = fmt.Errorf("%w: another change was stored since the sender connected", errRetryable)
+// errConcurrentChange is the errRetryable of a Change whose sender connected before another operator's was stored.
+var errConcurrentChange = fmt.Errorf("%w: another change was stored since the sender connected", errRetryable)
 
 // Database is the part of source.Database that stores the row.
 type Database interface {
@@ -108,7 +108,7 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 	// The sender may have given up and been followed by another. One that still waits dials again. A late
 	// new credential is harmless, because nobody has received its token.
 	if change.isFromOperator() && change.AddCredential == nil && dialedVersion < a.operatorVersion {
-		return errOvertaken
+		return errConcurrentChange
 	}
 	current := a.store.GetDocument()
 	if err := change.checkConfigVersion(current); err != nil {

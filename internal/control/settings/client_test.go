@@ -40,14 +40,14 @@ func TestOvertakenChangeIsRetriedBeforeASilentMemberIsDialed(t *testing.T) {
 		"deposed first": {"deposed", "leader", "paused"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { requireOvertakenChangeIsStored(t, memberNames) })
+			synctest.Test(t, func(t *testing.T) { requireRetriedChangeIsStored(t, memberNames) })
 		})
 	}
 }
 
-// requireOvertakenChangeIsStored gives each member a CollectionTimeout without delay after each delayed reply. Only the
+// requireRetriedChangeIsStored gives each member a CollectionTimeout without delay after each delayed reply. Only the
 // leader stores a change, at its third attempt in that time.
-func requireOvertakenChangeIsStored(t *testing.T, memberNames []string) {
+func requireRetriedChangeIsStored(t *testing.T, memberNames []string) {
 	network, placement := simnet.New(), &topology.Map{}
 	for _, name := range memberNames {
 		placement.Nodes = append(placement.Nodes, testenv.NewNode(name, topology.RoleSource))

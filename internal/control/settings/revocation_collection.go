@@ -32,7 +32,7 @@ const (
 	// The TLS handshakes of a large fleet would otherwise fill the run queue that Raft shares.
 	collectionCallsPerSecond = 1000
 	collectionCallBurst      = 32
-	// retriedNodeCount bounds the nodes that the retry of an overtaken change asks besides the source members.
+	// retriedNodeCount bounds the nodes that a retry after errConcurrentChange asks besides the source members.
 	retriedNodeCount = 16
 )
 
@@ -151,30 +151,30 @@ func (s *Store) fetchRevocations(ctx context.Context, node topology.Node) collec
 	return collectionResult{lastCollectionID: lastCollectionID, isResponsive: isResponsive}
 }
 
-// overtakenCallers holds the partialCollection of each caller whose change has failed only with errOvertaken. A wait
+// retryingCallers holds the partialCollection of each caller whose change has failed only with errConcurrentChange. A wait
 // for silent nodes at each retry would make it fail again, and the leader had accepted its token without them.
-type overtakenCallers struct {
+type retryingCallers struct {
 	mutex       sync.Mutex
 	collections map[*security.Principal]*partialCollection
 }
 
-func (o *overtakenCallers) recordCollection(caller *security.Principal, partial *partialCollection) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.collections == nil {
-		o.collections = map[*security.Principal]*partialCollection{}
+func (r *retryingCallers) recordCollection(caller *security.Principal, partial *partialCollection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.collections == nil {
+		r.collections = map[*security.Principal]*partialCollection{}
 	}
 	if partial != nil {
-		o.collections[caller] = partial
+		r.collections[caller] = partial
 	}
 }
 
 // findCollection returns nil if caller has none that is unexpired.
-func (o *overtakenCallers) findCollection(caller *security.Principal, now clock.Time) *partialCollection {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	maps.DeleteFunc(o.collections, func(_ *security.Principal, partial *partialCollection) bool { return partial.expiresAt <= now })
-	return o.collections[caller]
+func (r *retryingCallers) findCollection(caller *security.Principal, now clock.Time) *partialCollection {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.collections, func(_ *security.Principal, partial *partialCollection) bool { return partial.expiresAt <= now })
+	return r.collections[caller]
 }
 
 // selectCollectedNodes returns the members other than selfName, and then the nodes of the other roles. It takes those

@@ -38,7 +38,7 @@ func TestCollectionAsksEachOtherMemberAndEachRegion(t *testing.T) {
 }
 
 func TestSilentNodeIsSkippedBrieflyAndOnlyForOneCaller(t *testing.T) {
-	var callers overtakenCallers
+	var callers retryingCallers
 	caller, partial := new(security.Principal), &partialCollection{expiresAt: clock.Time(2)}
 	callers.recordCollection(caller, partial)
 	callers.recordCollection(caller, nil)

@@ -55,8 +55,8 @@ type Service struct {
 	// PrepareViews is nil except on a view builder.
 	PrepareViews func(ctx context.Context, next *config.Config) (Preparation, error)
 
-	newerPeers       chan topology.Node
-	overtakenCallers overtakenCallers
+	newerPeers      chan topology.Node
+	retryingCallers retryingCallers
 }
 
 // Register offers the Service on the server of the Store's environment.
@@ -129,7 +129,7 @@ func (s *Service) serveWatch(ctx context.Context, caller wire.Hello, payload []b
 	ctx, cancel := context.WithTimeout(ctx, watch.ComputeTickDelay(env.Self.Name, watchDuration))
 	defer cancel()
 	for {
-		// These are loaded first, so that they never vouch for an earlier Document.
+		// These are loaded first, so that they never apply to an earlier Document.
 		reply, moment := watchReply{awaitsSettings: env.AwaitsSettings.Load()}, env.GetSettings().Moment
 		reply.pendingHashes = s.Store.getPendingRevocations()
 		current, changed := s.Store.current.Watch()
@@ -189,7 +189,7 @@ func (s *Service) serveChange(ctx context.Context, dialedVersion freshness.Commi
 			return nil, nil
 		}
 		var err error
-		if partial, err = s.Store.verifyAdmin(ctx, s.overtakenCallers.findCollection(caller, env.Clock.Now())); err != nil {
+		if partial, err = s.Store.verifyAdmin(ctx, s.retryingCallers.findCollection(caller, env.Clock.Now())); err != nil {
 			return nil, err
 		}
 	}
@@ -200,8 +200,8 @@ func (s *Service) serveChange(ctx context.Context, dialedVersion freshness.Commi
 		change.survey = s.Store.surveyVersions(ctx, finalizeSurveyTimeout)
 	}
 	switch err := s.Authority.applyChange(ctx, &change, dialedVersion); {
-	case errors.Is(err, errOvertaken):
-		s.overtakenCallers.recordCollection(caller, partial)
+	case errors.Is(err, errConcurrentChange):
+		s.retryingCallers.recordCollection(caller, partial)
 		return nil, nil
 	case errors.Is(err, errRetryable):
 		return nil, nil

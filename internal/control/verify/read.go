@@ -28,8 +28,8 @@ const (
 	watchDuration      = 5 * time.Second
 	watchCheckInterval = 500 * time.Millisecond
 	maxWatchQueryBytes = 16 << 10
-	// maxUnpaidWatchBytes of events cause an earlier check.
-	maxUnpaidWatchBytes = 64 << 10
+	// maxUnchargedWatchBytes of events cause an earlier check.
+	maxUnchargedWatchBytes = 64 << 10
 )
 
 // cacheReads runs at most one read of one table on each cache, so that a slow cache delays no other.
@@ -129,7 +129,7 @@ func (a *audit) auditPage(ctx context.Context, s *sample, cache *cacheNode, pref
 	}
 }
 
-// auditAnswers checks and counts the answers of one reply, and pays for its size. checkReply, if set, checks them
+// auditAnswers checks and counts the answers of one reply, and consumes tokens for its size. checkReply, if set, checks them
 // together. It learns whether the reference has the as-of of the last one.
 func (a *audit) auditAnswers(
 	ctx context.Context, s *sample, cache *cacheNode, answers []answer, checkReply func(isDecidable bool) *Violation,
@@ -201,14 +201,14 @@ func (a *audit) watchSample(ctx context.Context, s *sample) {
 	}
 }
 
-// auditWatch pays for the events of unchecked states too. It reads none meanwhile, so the cache merges them.
+// auditWatch consumes tokens for the events of unchecked states too. It reads none meanwhile, so the cache merges them.
 func (a *audit) auditWatch(ctx context.Context, s *sample, cache *cacheNode, keys []string) error {
 	watchCtx, cancel := context.WithTimeout(ctx, watchDuration)
 	defer cancel()
 	var checkedAt time.Time
 	byteCount := 0
 	err := cache.watchKeys(watchCtx, keys, func(state *answer) bool {
-		if byteCount += state.byteCount; time.Since(checkedAt) < watchCheckInterval && byteCount < maxUnpaidWatchBytes {
+		if byteCount += state.byteCount; time.Since(checkedAt) < watchCheckInterval && byteCount < maxUnchargedWatchBytes {
 			return true
 		}
 		state.byteCount, byteCount, checkedAt = byteCount, 0, time.Now()

@@ -110,7 +110,7 @@ func (v *verifier) GetCaller(upstream topology.Node) stream.Caller {
 	return v.pool.GetPeer(upstream.NodeAddress)
 }
 
-// waitForTokens pays for rows that have been read. It reports false if ctx ends first.
+// waitForTokens consumes tokens for rows that have been read. It reports false if ctx ends first.
 func (v *verifier) waitForTokens(ctx context.Context, tokenCount int) bool {
 	for ; tokenCount > 0 && ctx.Err() == nil; tokenCount -= batchRowCount {
 		watch.Sleep(ctx, v.limiter.ReserveN(time.Now(), min(tokenCount, batchRowCount)).Delay())

@@ -19,12 +19,12 @@ func (k *simulatedKernel) readFast() (monotonic, wall time.Duration) { return k.
 func (k *simulatedKernel) readSuspendedDuration() time.Duration      { return k.suspended }
 
 func (k *simulatedKernel) readRaw() time.Duration {
-	k.advance(k.rawReadDelay, 0)
+	k.advanceClock(k.rawReadDelay, 0)
 	k.rawReadDelay = 0
 	return k.raw
 }
 
-func (k *simulatedKernel) advance(duration time.Duration, slewPercent int) {
+func (k *simulatedKernel) advanceClock(duration time.Duration, slewPercent int) {
 	slewed := duration + duration*time.Duration(slewPercent)/100
 	k.raw, k.monotonic, k.wall = k.raw+duration, k.monotonic+slewed, k.wall+slewed
 }
@@ -35,7 +35,7 @@ func TestClockCountsSuspendAndIgnoresSlewAndSteps(t *testing.T) {
 		c := newInterpolatedClock(kernel)
 		drawDuration := func(t *rapid.T) time.Duration { return time.Duration(rapid.Int64Range(0, 1e12).Draw(t, "duration")) }
 		t.Repeat(map[string]func(*rapid.T){
-			"slew": func(t *rapid.T) { kernel.advance(drawDuration(t), rapid.IntRange(-10, 10).Draw(t, "slewPercent")) },
+			"slew": func(t *rapid.T) { kernel.advanceClock(drawDuration(t), rapid.IntRange(-10, 10).Draw(t, "slewPercent")) },
 			"step": func(t *rapid.T) {
 				kernel.wall += time.Duration(rapid.IntRange(-3600, 3600).Draw(t, "seconds")) * time.Second
 			},

@@ -168,7 +168,7 @@ type Committer interface {
 	NewSequence() Sequence
 }
 
-// A transaction past one of these limits is bulk: it gives way to other transactions and to reads.
+// A transaction past one of these limits is bulk: it has a lower priority than other transactions and reads.
 const (
 	maxInteractiveWrites = 32
 	maxInteractiveBytes  = 128 << 10

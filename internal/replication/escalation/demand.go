@@ -167,7 +167,7 @@ func (c *Client) updateDemands(now time.Time) {
 		for class, held := range l.balances {
 			shortfalls[class] = max(0, shortfalls[class]-held.count)
 		}
-		if l.computeSilence(now) > silenceTimeout {
+		if l.computeSilence(now) > replyTimeout {
 			l.conn.CloseWithCause(errSilentUpstream)
 		} else if l.isRecalled || demand.returnedCount > 0 || len(demand.limits) > 0 || now.Sub(l.lastDemandAt) >= c.computeProbeInterval(l, now) {
 			demand.sentAt = c.env.Clock.Now()

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// silenceTimeout ends a connection whose upstream does not answer a demand.
-	silenceTimeout = 4 * time.Second
+	// replyTimeout ends a connection whose upstream does not answer a demand.
+	replyTimeout = 4 * time.Second
 	// maxRoundTrip is the slowest link on which a read can still be answered within readTimeout.
 	maxRoundTrip = 420 * time.Millisecond
 	// silenceMargin, plus two round trips, is how long a silent upstream keeps its rank.

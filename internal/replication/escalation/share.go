@@ -49,7 +49,7 @@ func (s *Server) computeShareAge() time.Duration {
 // updateShare follows the settings and the member's age. It voids all held tokens if they exceed a
 // reduced share, or if the share may have been reduced unnoticed.
 func (s *Server) updateShare(age time.Duration) {
-	// The flag is loaded first, so that it never vouches for earlier settings.
+	// The flag is loaded first, so that it never applies to earlier settings.
 	awaitsSettings := s.env.AwaitsSettings.Load()
 	s.loadSettings()
 	isCurrent := age <= maxSettingsAge

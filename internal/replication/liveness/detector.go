@@ -39,8 +39,8 @@ import (
 const (
 	pollInterval   = 500 * time.Millisecond
 	updateInterval = 200 * time.Millisecond
-	// silenceTimeout is twice the time in which a report crosses a region of 200 caches.
-	silenceTimeout = 2500 * time.Millisecond
+	// idleTimeout is twice the time in which a report crosses a region of 200 caches.
+	idleTimeout = 2500 * time.Millisecond
 	// staleTimeout lets the caches of a shard recover from an outage one after another.
 	staleTimeout = 1500 * time.Millisecond
 )
@@ -158,7 +158,7 @@ func (d *Detector) adoptTopology(placement *topology.Map) {
 }
 
 func (d *Detector) isSilent(state *cacheState, now clock.Time) bool {
-	return d.pauses.DiscountPauses(max(state.issuedAt, state.listedAt).ComputeAge(now)) > silenceTimeout
+	return d.pauses.DiscountPauses(max(state.issuedAt, state.listedAt).ComputeAge(now)) > idleTimeout
 }
 
 // updateConditions returns the caches that are not healthy.

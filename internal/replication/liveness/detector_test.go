@@ -139,7 +139,7 @@ func TestLiveCacheOverridesReportOfItsExit(t *testing.T) {
 		caches[1].recordDial("0", true, true)
 		time.Sleep(time.Millisecond)
 		caches[1].requireOmitted(t, 0)
-		time.Sleep(silenceTimeout / 2)
+		time.Sleep(idleTimeout / 2)
 		for _, c := range caches {
 			c.requireOmitted(t)
 		}

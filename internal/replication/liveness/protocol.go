@@ -70,7 +70,7 @@ func (d *Detector) appendReports(buffer []byte, receivedAt clock.Time, furtherCo
 	buffer = codec.AppendUint(buffer, max(0, now.Sub(receivedAt)))
 	buffer = codec.EndFields(codec.AppendUintField(buffer, tagReplyCount, furtherCount))
 	for hash, state := range d.states {
-		if age := state.issuedAt.ComputeAge(now); age <= silenceTimeout {
+		if age := state.issuedAt.ComputeAge(now); age <= idleTimeout {
 			buffer = codec.AppendUint(codec.AppendUint(buffer, hash), freshness.RoundUpToMilliseconds(age))
 			buffer = codec.EndFields(codec.AppendBoolField(codec.AppendBool(buffer, state.isFresh), tagHasExited, state.hasExited))
 		}
@@ -86,7 +86,7 @@ func (d *Detector) mergeReports(payload []byte, requestedAt clock.Time) (hasFurt
 	held := min(decoder.ReadDuration(), d.env.Clock.Now().Sub(requestedAt))
 	hasFurtherReply = decoder.ReadFields().GetUint(tagReplyCount) > 0
 	for len(decoder.GetRemaining()) > 0 {
-		state, age := d.states[decoder.ReadUint()], time.Duration(decoder.ReadBoundedUint(uint64(silenceTimeout.Milliseconds())))*time.Millisecond
+		state, age := d.states[decoder.ReadUint()], time.Duration(decoder.ReadBoundedUint(uint64(idleTimeout.Milliseconds())))*time.Millisecond
 		received := report{issuedAt: freshness.ConvertAge(requestedAt, held, age), isFresh: decoder.ReadBool()}
 		if received.hasExited = decoder.ReadFields().GetBool(tagHasExited); state != nil {
 			d.mergeReport(state, received)
@@ -120,7 +120,7 @@ func (d *Detector) recordDial(name string, isRefused, wasConnected bool) {
 
 func (d *Detector) pollNeighbor(ctx context.Context, neighbor topology.Node) {
 	for delay, wasConnected := rand.N(pollInterval), false; watch.Sleep(ctx, delay); delay = min(max(2*delay, minRedialDelay), pollInterval) {
-		dialCtx, cancel := context.WithTimeout(ctx, silenceTimeout)
+		dialCtx, cancel := context.WithTimeout(ctx, idleTimeout)
 		conn, err := d.env.Endpoint.Dial(dialCtx, neighbor.NodeAddress, wire.ServiceLiveness)
 		cancel()
 		isRefused := errors.Is(err, syscall.ECONNREFUSED)
@@ -135,11 +135,11 @@ func (d *Detector) pollNeighbor(ctx context.Context, neighbor topology.Node) {
 func (d *Detector) pollConnection(ctx context.Context, conn *wire.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	timeout := time.AfterFunc(silenceTimeout, conn.Close)
+	timeout := time.AfterFunc(idleTimeout, conn.Close)
 	defer timeout.Stop()
 	request := codec.EndFields(codec.AppendUintField(nil, tagReplyCount, maxFurtherReplies))
 	var requestedAt clock.Time
-	for isOpen, hasFurtherReply := true, false; isOpen; isOpen = timeout.Reset(silenceTimeout) {
+	for isOpen, hasFurtherReply := true, false; isOpen; isOpen = timeout.Reset(idleTimeout) {
 		if !hasFurtherReply {
 			if requestedAt = d.env.Clock.Now(); conn.Write(kindReports, wire.EncodeBytes(request)) != nil {
 				return

@@ -97,11 +97,11 @@ func (d *dataset) watchLag() {
 // surveyPeers returns once the stream is current.
 func (d *dataset) surveyPeers() {
 	nodeClock, delay := d.cache.env.Clock, time.Duration(0)
-	var concludesAt, expiresAt clock.Time
+	var earliestEndAt, expiresAt clock.Time
 	for now := nodeClock.Now(); d.computeLagMargin(now) < 0; now = nodeClock.Now() {
 		if expiresAt == 0 || now >= expiresAt {
-			if concludesAt, delay = now.Add(minSurveyDuration), 0; !d.loadProgress().Newest.Moment.IsVerified() {
-				concludesAt = concludesAt.Add(minSurveyDuration)
+			if earliestEndAt, delay = now.Add(minSurveyDuration), 0; !d.loadProgress().Newest.Moment.IsVerified() {
+				earliestEndAt = earliestEndAt.Add(minSurveyDuration)
 			}
 			expiresAt = now.Add(surveyLifetime)
 		}
@@ -109,10 +109,10 @@ func (d *dataset) surveyPeers() {
 		delay = min(max(2*delay, minSurveyDelay), maxSurveyDelay)
 		sleepDuration := delay
 		if now = nodeClock.Now(); now < expiresAt {
-			if expiresAt = now.Add(surveyLifetime); now >= concludesAt {
+			if expiresAt = now.Add(surveyLifetime); now >= earliestEndAt {
 				result.conclusiveUntil = expiresAt
 			} else {
-				sleepDuration = min(delay, concludesAt.Sub(now))
+				sleepDuration = min(delay, earliestEndAt.Sub(now))
 			}
 		}
 		d.publishSurvey(result)

@@ -34,7 +34,7 @@ func (s *tableState) combineStatuses(statuses *rowcache.TableStatuses) {
 	if view := s.route.View; !combined.IsRefused() && view != nil && statuses.BlocksView(view.Fingerprint) {
 		s.statusCode, combined = lookup.CodeRowFailed, rowcache.TableStatus{Reason: s.route.describeBlockedView()}
 	}
-	// The status row of an outdated table vouches for its interval, also from before this stream.
+	// The status row of an outdated table is valid for its interval, also from before this stream.
 	if !combined.LastValid.IsSet() || len(s.route.BaseTables) > 1 {
 		combined.Index = max(combined.Index, s.status.Index)
 	}

@@ -90,7 +90,7 @@ func (w *rowWatch) ReadUpdate(ctx context.Context, interval time.Duration) (roww
 		var progressChanged <-chan struct{}
 		if !isIdle {
 			var err error
-			if progressChanged, err = w.advance(ctx, dueAt); err != nil || len(w.update.Steps) > 0 {
+			if progressChanged, err = w.appendSteps(ctx, dueAt); err != nil || len(w.update.Steps) > 0 {
 				update := w.update
 				w.update = rowwatch.Update{}
 				return update, err
@@ -144,8 +144,8 @@ func (w *rowWatch) followLayout() error {
 	return nil
 }
 
-// advance adds steps to the update, as it must from dueAt on. Otherwise it may return a channel to wait for.
-func (w *rowWatch) advance(ctx context.Context, dueAt clock.Time) (<-chan struct{}, error) {
+// appendSteps adds steps to the update, as it must from dueAt on. Otherwise it may return a channel to wait for.
+func (w *rowWatch) appendSteps(ctx context.Context, dueAt clock.Time) (<-chan struct{}, error) {
 	c := w.cache
 	if c.env.AwaitsSettings.Load() || c.awaitsSettings.Load() {
 		w.retryAt = c.env.Clock.Now().Add(minLoadRetryDelay)
@@ -185,7 +185,7 @@ func (w *rowWatch) advance(ctx context.Context, dueAt clock.Time) (<-chan struct
 		w.endStep(lookup.Answer{})
 		return nil, nil
 	}
-	return w.advance(ctx, dueAt)
+	return w.appendSteps(ctx, dueAt)
 }
 
 func (w *rowWatch) handleRefusal(
@@ -213,7 +213,7 @@ func (w *rowWatch) passChanges(
 	if taken.IsBroken {
 		w.cache.watches.reloadCount.Add(1)
 		w.discardState()
-		return w.advance(ctx, dueAt)
+		return w.appendSteps(ctx, dueAt)
 	}
 	w.minAsOf = max(w.minAsOf, taken.MergedThrough)
 	if refusal := w.addEvents(ctx, taken.Events, observed); refusal != nil {

@@ -166,7 +166,7 @@ func (n *Node) broadcastHistoryQuery() {
 }
 
 // getLastEntry returns the last committed entry that a leader of term must hold. The term of Applied can be too
-// low, which is harmless only where the member would give way to that leader.
+// low, which is harmless only where the member would follow that leader.
 func (t *historyTip) getLastEntry(term uint64) raftlog.Position {
 	if t.Applied.Index > t.Committed.Index && t.Rank.Epoch < recovery.ComputeEpoch(term) {
 		return t.Applied

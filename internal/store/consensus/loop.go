@@ -26,7 +26,7 @@ func (n *Node) runLoop() {
 	defer ticks.timer.Stop()
 	n.handleTick()
 	for n.lifetime.Err() == nil {
-		n.advance()
+		n.processPendingWork()
 		ticks.scheduleWakeup(n.isSteady())
 		select {
 		case event := <-n.events:
@@ -44,8 +44,8 @@ func (n *Node) runLoop() {
 	}
 }
 
-// advance does all the work that the last events have made possible.
-func (n *Node) advance() {
+// processPendingWork does all the work that the last events have made possible.
+func (n *Node) processPendingWork() {
 	for hasStepped := true; hasStepped; {
 		n.processReady()
 		n.recordRecoveryProgress()

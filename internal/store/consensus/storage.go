@@ -37,7 +37,7 @@ type writeBatch struct {
 	record raftlog.Record
 	// needsSync is false while only the commit index has changed, which the next record will carry.
 	needsSync bool
-	// isTrusted says that the member has recovered, so the evidence may vouch for the record.
+	// isTrusted says that the member has recovered, so the evidence may validate the record.
 	isTrusted bool
 	// hasLostData keeps the file that says so.
 	hasLostData bool
