@@ -77,7 +77,8 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if len(options.Addresses) == 0 {
 		return nil, fmt.Errorf("%w: Options.Addresses is empty", ErrInvalid)
 	}
-	if min(options.ReadTimeout, options.CommitTimeout, options.HedgeDelay) < 0 || options.CommitTimeout > client.MaxCommitTimeout {
+	if min(options.ReadTimeout, options.CommitTimeout, options.HedgeDelay) < 0 ||
+		options.CommitTimeout > client.MaxCommitTimeout {
 		return nil, fmt.Errorf("%w: ReadTimeout=%v CommitTimeout=%v HedgeDelay=%v: expected no negative duration and CommitTimeout <= %v",
 			ErrInvalid, options.ReadTimeout, options.CommitTimeout, options.HedgeDelay, client.MaxCommitTimeout)
 	}

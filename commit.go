@@ -29,7 +29,8 @@ func Delete(key string) Operation {
 // IfVersion makes the transaction fail with ErrConflict unless key has version. Zero requires its absence.
 func IfVersion(key string, version uint64) Operation {
 	return func(r *commit.Request) {
-		r.Conditions = append(r.Conditions, commit.Condition{Key: client.ViewBytes(key), Version: freshness.CommitIndex(version)})
+		r.Conditions = append(r.Conditions,
+			commit.Condition{Key: client.ViewBytes(key), Version: freshness.CommitIndex(version)})
 	}
 }
 

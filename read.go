@@ -52,7 +52,9 @@ type ReadOption struct {
 }
 
 func (o ReadOption) mergeWith(other ReadOption) ReadOption {
-	return ReadOption{budget: cmp.Or(min(o.budget, other.budget), o.budget, other.budget), scope: max(o.scope, other.scope)}
+	return ReadOption{
+		budget: cmp.Or(min(o.budget, other.budget), o.budget, other.budget), scope: max(o.scope, other.scope),
+	}
 }
 
 // WithBudget tightens the budget of every key of the read. A looser one than the path's, or than that of another

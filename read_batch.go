@@ -37,7 +37,8 @@ var readStatePool = sync.Pool{New: func() any { return new(readState) }}
 
 func (state *readState) reset(option ReadOption, startedAt clock.Time) {
 	state.batch.Reset()
-	state.batch.Budget, state.batch.Scope, state.batch.Reserve, state.startedAt = option.budget, option.scope, client.RequestedReserve, startedAt
+	state.batch.Budget, state.batch.Scope = option.budget, option.scope
+	state.batch.Reserve, state.startedAt = client.RequestedReserve, startedAt
 	state.tables, state.groups, state.localIndexes = state.tables[:0], state.groups[:0], state.localIndexes[:0]
 }
 

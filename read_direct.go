@@ -52,14 +52,15 @@ func (s *Session) readDirectly(ctx context.Context, keys []string, results []Res
 		return false, nil
 	}
 	d.floor = freshness.CommitIndex(s.GetFloor(d.table.Path))
-	d.read = s.client.router.Pool.StartRead(ctx, d.options, d.options.Timeout, d.table.ShedRank, replyBuffer, func(buffer []byte, timeout time.Duration) []byte {
-		header := lookup.RequestHeader{Budget: option.budget, Reserve: client.RequestedReserve, Timeout: timeout}
-		buffer = lookup.AppendUniformRequest(buffer, header, keys, d.floor, d.table.DefinitionID)
-		if d.table.Definition != "" {
-			buffer = lookup.AppendWriteFloors(buffer, s.floors.AppendWriteFloors(nil, d.floor))
-		}
-		return buffer
-	})
+	d.read = s.client.router.Pool.StartRead(ctx, d.options, d.options.Timeout, d.table.ShedRank, replyBuffer,
+		func(buffer []byte, timeout time.Duration) []byte {
+			header := lookup.RequestHeader{Budget: option.budget, Reserve: client.RequestedReserve, Timeout: timeout}
+			buffer = lookup.AppendUniformRequest(buffer, header, keys, d.floor, d.table.DefinitionID)
+			if d.table.Definition != "" {
+				buffer = lookup.AppendWriteFloors(buffer, s.floors.AppendWriteFloors(nil, d.floor))
+			}
+			return buffer
+		})
 	switch {
 	case s.decodeFreshReply(&d, results):
 		d.read.Accept()

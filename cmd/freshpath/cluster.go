@@ -71,7 +71,8 @@ func (c *clusterUpCommand) Run(ctx context.Context, access *accessFlags) error {
 	manifest := cluster.GetManifest()
 	cache := cluster.GetEntryNode()
 	if cluster.IsRestoring() {
-		fmt.Printf("%d nodes run, but refuse clients until `freshpath restore FILE --dir %s` has finished.\n", len(manifest.Nodes), c.Dir)
+		fmt.Printf("%d nodes run, but refuse clients until `freshpath restore FILE --dir %s` has finished.\n",
+			len(manifest.Nodes), c.Dir)
 	} else {
 		fmt.Printf("%d nodes are ready after %.1fs. Ctrl-C stops them.\n", len(manifest.Nodes), time.Since(startedAt).Seconds())
 	}

@@ -64,7 +64,8 @@ func TestRestartAppliesConfigurationAndPorts(t *testing.T) {
 
 func TestNodesJoinFromASeedAndTakeOver(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, localcluster.Options{Shape: smallShape, ConfigFile: writeConfig(t, "30s"), IsManualInit: true})
+	cluster := startCluster(t,
+		localcluster.Options{Shape: smallShape, ConfigFile: writeConfig(t, "30s"), IsManualInit: true})
 	cluster.requireSuccess("set price:a 1")
 	original := cluster.requireSuccess("topology show")
 	cluster.requireFailure("topology apply --force "+writeFile(t, strings.ReplaceAll(original, "source-r1-0", "other")), "more than half of the voters")

@@ -20,7 +20,8 @@ import (
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 )
 
-// checkpointVersion 1 has no marker, so nothing shows that the source still has its rows. Version 2 counts in file order.
+// checkpointVersion 1 has no marker, so nothing shows that the source still has its rows.
+// Version 2 counts in file order.
 const checkpointVersion = 3
 
 // importCheckpoint is the content of a checkpoint file.

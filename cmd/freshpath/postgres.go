@@ -47,7 +47,8 @@ func (c *postgresCheckCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if catalog.HasError(findings) {
-		return errors.New("the database is not ready; repair the errors above, run any SQL there with psql as an administrator, and check again")
+		return errors.New("the database is not ready; repair the errors above, " +
+			"run any SQL there with psql as an administrator, and check again")
 	}
 	_, err = fmt.Println("-- The database is ready.")
 	return err

@@ -142,7 +142,9 @@ func sendRequest(t *testing.T, access security.Access, address, line, body strin
 }
 
 // trySendRequest is sendRequest for a connection that may fail.
-func trySendRequest(t *testing.T, access security.Access, address, line, body string, headers ...string) (httpReply, error) {
+func trySendRequest(
+	t *testing.T, access security.Access, address, line, body string, headers ...string,
+) (httpReply, error) {
 	t.Helper()
 	method, target, _ := strings.Cut(line, " ")
 	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+address+target, strings.NewReader(body))

@@ -64,7 +64,8 @@ func checkRedisAccess(t *testing.T, c *securedCluster, shopToken string) {
 		})
 		for _, command := range []string{
 			"GET stock:a", "MGET price:a stock:a", "EXISTS stock:a", "TTL stock:a", "FGET card:a", "FMGET 2 price:a rec:a",
-			"FRANGE stock:{a}", "SET price:a 1", "DEL price:a", "MSET order:2 x price:a 1", "FCOMMIT IFVERSION stock:a 1 SET order:2 x",
+			"FRANGE stock:{a}", "SET price:a 1", "DEL price:a", "MSET order:2 x price:a 1",
+			"FCOMMIT IFVERSION stock:a 1 SET order:2 x",
 			"SLOWLOG GET", "SLOWLOG RESET", "CONFIG SET slowlog-log-slower-than 0",
 		} {
 			var arguments []any

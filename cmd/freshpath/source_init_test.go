@@ -112,7 +112,8 @@ func (c *testCluster) requireWaitForResume() {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	defer cancel()
 	options, log := c.options, &cancelingWriter{cancel: cancel}
-	options.IsManualInit, options.Logger = false, slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	options.IsManualInit = false
+	options.Logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	resumed, err := localcluster.Start(ctx, options)
 	if err == nil {
 		resumed.Stop()

@@ -71,7 +71,8 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.JSON {
-		err = printJSON(map[string]any{"findings": append([]diagnosis.Finding{}, fleet.Findings...), "paths": fleet.Paths, "rates": fleet.Rates,
+		err = printJSON(map[string]any{"findings": append([]diagnosis.Finding{}, fleet.Findings...),
+			"paths": fleet.Paths, "rates": fleet.Rates,
 			"missing_members": fleet.ListMissingMembers(), "warnings": fleet.ListWarnings(), "nodes": statuses})
 	} else {
 		err = printFleet(os.Stdout, fleet, statuses, c.All, c.Node)

@@ -51,7 +51,8 @@ func TestMonitoringOnSecuredCluster(t *testing.T) {
 			names := regexp.MustCompile(`\bfreshpath_\w+`).FindAllString(string(content), -1)
 			require.NotEmpty(t, names, fileName)
 			for _, name := range slices.DeleteFunc(names, isConnectorMetric) {
-				require.True(t, regexp.MustCompile(`(?m)^`+name+`(_bucket)?[ {]`).MatchString(exposition), "%s names metric=%s, which no node exports", fileName, name)
+				require.True(t, regexp.MustCompile(`(?m)^`+name+`(_bucket)?[ {]`).MatchString(exposition),
+					"%s names metric=%s, which no node exports", fileName, name)
 			}
 		}
 	})
@@ -90,7 +91,8 @@ func TestStatusOfLargeFleetIsCompact(t *testing.T) {
 
 // The timeout for a silent node is 2 s, so two in sequence would take at least 4 s.
 func TestStatusWaitsOnceForPausedMembers(t *testing.T) {
-	c := startCluster(t, localcluster.Options{Shape: localcluster.Shape{Sources: 3, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1}})
+	c := startCluster(t,
+		localcluster.Options{Shape: localcluster.Shape{Sources: 3, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1}})
 	c.requireSuccess("fault pause source")
 	defer c.requireSuccess("fault resume source")
 	startedAt := time.Now()

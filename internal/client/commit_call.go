@@ -20,7 +20,9 @@ type commitCall struct {
 }
 
 // callCommit sends one attempt, which expires at deadline.
-func (c *Committer) callCommit(ctx context.Context, peer *routing.Peer, encodedRequest []byte, deadline clock.Time) commitReply {
+func (c *Committer) callCommit(
+	ctx context.Context, peer *routing.Peer, encodedRequest []byte, deadline clock.Time,
+) commitReply {
 	if err := ctx.Err(); err != nil {
 		return commitReply{result: commit.Result{Outcome: commit.OutcomeUnavailable}, cause: err}
 	}

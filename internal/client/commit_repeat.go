@@ -41,7 +41,8 @@ func (c *Committer) CommitRepeatable(ctx context.Context, request *commit.Reques
 		}
 	case errors.Is(err, ErrUnknownOutcome):
 		c.unresolvedIDs.addID(request.ID, repeatDeadline, c.clock.Now())
-	case isUnresolved || errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrInvalid) && !errors.Is(err, wire.ErrUnauthorized):
+	case isUnresolved || errors.Is(err, ErrUnavailable) ||
+		!errors.Is(err, ErrInvalid) && !errors.Is(err, wire.ErrUnauthorized):
 		return 0, fmt.Errorf("%w: %w%s", ErrUnknownOutcome, supersededRefusal{err}, commit.EarlierAttemptNotice)
 	}
 	return index, err

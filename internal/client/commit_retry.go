@@ -84,7 +84,9 @@ func (c *Committer) selectCommitRoute(request *commit.Request) *Route {
 // sendCommit returns a final outcome, or else an unavailable or unknown one with its cause. No attempt can take
 // a position in the commit order afterwards. An unavailable outcome speaks only of this call's attempts.
 // A commit that its first cache answers in time uses no timer and no goroutine.
-func (c *Committer) sendCommit(ctx context.Context, request *commit.Request, hedgeDelay time.Duration) (commit.Result, error) {
+func (c *Committer) sendCommit(
+	ctx context.Context, request *commit.Request, hedgeDelay time.Duration,
+) (commit.Result, error) {
 	now, timeout := c.clock.Now(), c.timeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline))
@@ -105,7 +107,8 @@ func (c *Committer) sendCommit(ctx context.Context, request *commit.Request, hed
 	expiry := c.convertExpiry(peer, call.expiresAt)
 	encode := func(buffer []byte) []byte { return request.AppendTo(commit.AppendCallHeader(buffer, expiry)) }
 	var err error
-	if call.id, err = caller.StartCallWithAlarm(wire.MethodCommit, encode, first.callback, retrier.startedAt.Add(min(hedgeDelay, c.timeout))); err != nil {
+	alarmAt := retrier.startedAt.Add(min(hedgeDelay, c.timeout))
+	if call.id, err = caller.StartCallWithAlarm(wire.MethodCommit, encode, first.callback, alarmAt); err != nil {
 		first.callback(nil, err)
 	}
 	select {
@@ -191,7 +194,8 @@ func (r *commitRetrier) run(ctx context.Context, firstPeer *routing.Peer, firstC
 			timer.Reset(retryDelay)
 			retryDelay = min(2*retryDelay, maxCommitRetryDelay)
 		case <-timer.C:
-			liveCount, waited := r.countLiveAttempts(), r.committer.router.endpoint.Stalls.DiscountStalls(time.Since(attemptedAt))
+			liveCount := r.countLiveAttempts()
+			waited := r.committer.router.endpoint.Stalls.DiscountStalls(time.Since(attemptedAt))
 			if liveCount == 0 || liveCount < maxLiveAttempts && waited >= r.hedgeDelay {
 				r.startAttempt(ctx)
 				attemptedAt = time.Now()
@@ -251,7 +255,8 @@ func (r *commitRetrier) startAttempt(ctx context.Context) {
 	if peer == nil || ctx.Err() != nil || r.isClosed {
 		return
 	}
-	if isHedge := r.countLiveAttempts() > 0; (isHedge || r.needsBudget) && !r.committer.router.Pool.RetryBudget.AdmitRetry() {
+	isHedge := r.countLiveAttempts() > 0
+	if (isHedge || r.needsBudget) && !r.committer.router.Pool.RetryBudget.AdmitRetry() {
 		// The cache that holds the attempt may yet go silent, and leaving it needs no budget.
 		r.isClosed = !isHedge
 		return

@@ -26,7 +26,8 @@ func serveRequest(t *testing.T, clusterID string, cookies []*http.Cookie, index 
 func newOfflineRouter(t testing.TB, clusterID, token string) *Router {
 	router := &Router{endpoint: &wire.Endpoint{}, options: RouterOptions{Token: token}}
 	require.NoError(t, router.endpoint.AdoptClusterID(clusterID))
-	setTablePaths(router, 0, map[string]string{"price": "prices", "stock": "stock_levels", "rec": "recommendations", "order": "order_status"})
+	setTablePaths(router, 0,
+		map[string]string{"price": "prices", "stock": "stock_levels", "rec": "recommendations", "order": "order_status"})
 	return router
 }
 
@@ -57,7 +58,9 @@ func setTablePaths(router *Router, pathsVersion uint64, tablePaths map[string]st
 	router.routes.Store(routes)
 }
 
-func serveWithOptions(t *testing.T, router *Router, secrets []string, cookies []*http.Cookie, index uint64, respond func(http.ResponseWriter)) (floor uint64, reply []*http.Cookie) {
+func serveWithOptions(
+	t *testing.T, router *Router, secrets []string, cookies []*http.Cookie, index uint64, respond func(http.ResponseWriter),
+) (floor uint64, reply []*http.Cookie) {
 	request, recorder := httptest.NewRequest(http.MethodGet, "https://shop.test/", nil), httptest.NewRecorder()
 	for _, cookie := range cookies {
 		request.AddCookie(cookie)
@@ -158,7 +161,8 @@ func TestCookieOfLargeSessionFitsBrowserAndCoversEveryFloor(t *testing.T) {
 			require.GreaterOrEqual(t, session.GetFloor(table.Path), uint64(1<<50+i))
 		}
 		if pathCount == 1 {
-			require.Equal(t, []lookup.WriteFloor{{Table: lookup.PathWritePrefix, Index: 1<<50 + 255}}, session.AppendWriteFloors(nil, 0))
+			require.Equal(t, []lookup.WriteFloor{{Table: lookup.PathWritePrefix, Index: 1<<50 + 255}},
+				session.AppendWriteFloors(nil, 0))
 		}
 	}
 }
@@ -218,7 +222,9 @@ func TestFloorFollowsItsTableToAnotherPath(t *testing.T) {
 
 	resumed := resumeToken(t, after, session.EncodeToken())
 	require.EqualValues(t, 42, resumed.GetFloor("prices"))
-	cookie := &http.Cookie{Name: "freshpath_session.1", Value: before.NewCookieSigner(nil).signFloors(session.encodeCookieFloors())}
+	cookie := &http.Cookie{
+		Name: "freshpath_session.1", Value: before.NewCookieSigner(nil).signFloors(session.encodeCookieFloors()),
+	}
 	floor, _ := serveWithOptions(t, after, nil, []*http.Cookie{cookie}, 0, func(http.ResponseWriter) {})
 	require.EqualValues(t, 42, floor)
 	before.routes.Store(after.routes.Load())
@@ -228,7 +234,8 @@ func TestFloorFollowsItsTableToAnotherPath(t *testing.T) {
 func TestOnlySignedCookieIsResumed(t *testing.T) {
 	router, respond := newOfflineRouter(t, "original", "token"), func(http.ResponseWriter) {}
 	resumeCookie := func(router *Router, secrets []string, value string) uint64 {
-		floor, _ := serveWithOptions(t, router, secrets, []*http.Cookie{{Name: "freshpath_session.1", Value: value}}, 0, respond)
+		floor, _ := serveWithOptions(t, router, secrets, []*http.Cookie{{Name: "freshpath_session.1", Value: value}},
+			0, respond)
 		return floor
 	}
 	_, cookies := serveWithOptions(t, router, nil, nil, 42, respond)

@@ -29,7 +29,8 @@ const (
 	minRefreshInterval = 100 * time.Millisecond
 	describeTimeout    = 3 * time.Second
 	// describeStagger is how long a cache may be silent before the next one is asked too.
-	// Before the first description it doubles, up to maxInitialStagger, since clients that start together slow every cache.
+	// Before the first description it doubles, up to maxInitialStagger, since clients that start together slow every
+	// cache.
 	describeStagger   = 250 * time.Millisecond
 	maxInitialStagger = 2 * time.Second
 	// A cache whose settings are older than maxSettingsAge may be cut off, so a refresh hears up to
@@ -46,7 +47,8 @@ func (r *Router) refreshPeriodically(ctx context.Context) {
 	}
 	for refreshedAt, refreshedCount := time.Now(), int64(0); watch.Sleep(ctx, interval); {
 		requestCount := r.Pool.RetryBudget.GetRequestCount()
-		isDue := r.options.HasLocalCache || requestCount-refreshedCount >= minRequestsPerRefresh || time.Since(refreshedAt) >= idleRefreshInterval
+		isDue := r.options.HasLocalCache || requestCount-refreshedCount >= minRequestsPerRefresh ||
+			time.Since(refreshedAt) >= idleRefreshInterval
 		// The previous routes stay in use if no cache answers.
 		if isDue && r.RefreshRoutes(ctx) == nil {
 			refreshedAt, refreshedCount = time.Now(), requestCount
@@ -218,7 +220,9 @@ func (r *Router) describeCluster(ctx context.Context, peer *routing.Peer, knownT
 		return describeReply{err: err}
 	}
 	decoder := codec.NewDecoder(payload)
-	reply := describeReply{address: peer.Address, hello: caller.Peer, moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration())}
+	reply := describeReply{
+		address: peer.Address, hello: caller.Peer, moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration()),
+	}
 	decoder.SkipFields()
 	reply.payload, reply.err = decoder.ReadRemaining(), decoder.Finish()
 	return reply

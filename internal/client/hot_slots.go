@@ -34,7 +34,8 @@ func (h *hotSlots) sampleRead(keys []string, cacheCount int) {
 		return
 	}
 	defer h.mutex.Unlock()
-	if h.samples = append(h.samples, keyspace.ComputeSlot(ViewBytes(keys[rand.IntN(len(keys))]))); len(h.samples) < windowSampleCount {
+	h.samples = append(h.samples, keyspace.ComputeSlot(ViewBytes(keys[rand.IntN(len(keys))])))
+	if len(h.samples) < windowSampleCount {
 		return
 	}
 	counts := map[keyspace.Slot]int{}

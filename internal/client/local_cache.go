@@ -38,7 +38,9 @@ func NewLocalCache(maxBytes int64) *LocalCache {
 }
 
 // AnswerItem answers item, with a value of its own, if the key has an entry that the read may use.
-func (c *LocalCache) AnswerItem(item *lookup.Item, key string, table *discovery.Table, batch *lookup.Batch, now clock.Time) bool {
+func (c *LocalCache) AnswerItem(
+	item *lookup.Item, key string, table *discovery.Table, batch *lookup.Batch, now clock.Time,
+) bool {
 	entry, isFound := c.entries.GetIfPresent(key)
 	if !isFound || entry.answer.AsOf < item.Floor || entry.definition != table.Definition {
 		return false

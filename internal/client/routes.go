@@ -75,7 +75,8 @@ func (r *Router) buildRouteTable(description *discovery.Description) (*RouteTabl
 		}
 	}
 	table := &RouteTable{
-		tag: description.Tag, configVersion: description.ConfigVersion, topologyVersion: description.TopologyVersion, adoptedAt: r.clock.Now(), tables: description.Tables,
+		tag: description.Tag, configVersion: description.ConfigVersion,
+		topologyVersion: description.TopologyVersion, adoptedAt: r.clock.Now(), tables: description.Tables,
 	}
 	table.setFloorNames(description.FloorNames)
 	for i := range table.tables {
@@ -101,7 +102,8 @@ func (r *Router) buildRouteTable(description *discovery.Description) (*RouteTabl
 			RemotePeerCount: len(caches) - len(assignment.Caches),
 		}}
 		for _, node := range caches {
-			next.readOptions.Peers = append(next.readOptions.Peers, r.Pool.GetPeer(cmp.Or(r.seedAddresses[node.Name], node.RESPAddress)))
+			next.readOptions.Peers = append(next.readOptions.Peers,
+				r.Pool.GetPeer(cmp.Or(r.seedAddresses[node.Name], node.RESPAddress)))
 		}
 		for _, member := range assignment.Caches {
 			next.groupIndexes = append(next.groupIndexes, ownedIndexes[member.Name])

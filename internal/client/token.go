@@ -66,6 +66,7 @@ func (f *Floors) decodeToken(token string) (clusterID string, err error) {
 func (f *Floors) readFloors(decoder *codec.Decoder) {
 	f.checkedRoutes = nil
 	for range decoder.ReadBoundedUint(lookup.MaxWriteFloors) {
-		f.raiseFloorLocked(decoder.ReadString(), freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex))))
+		f.raiseFloorLocked(decoder.ReadString(),
+			freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex))))
 	}
 }

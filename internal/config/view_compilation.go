@@ -38,7 +38,8 @@ func (b *builder) compileView(view *View) {
 		field.GetDocumentError() == nil && !migration.HasTypedFields(field)
 	if view.IsUntyped {
 		migrated := migration.MigrateView(field, inputs, b.config.Typing.Tables)
-		view.Definition, view.MigratedYAML, schema, mistakes = migrated.Definition, migrated.YAML, migrated.Schema, migrated.Mistakes
+		view.Definition, view.MigratedYAML = migrated.Definition, migrated.YAML
+		schema, mistakes = migrated.Schema, migrated.Mistakes
 	}
 	for _, mistake := range mistakes {
 		if view.Mistakes = append(view.Mistakes, mistake.Field.LocateError(mistake.Err)); !view.IsUntyped {

@@ -33,7 +33,8 @@ func TestLeadingNegationIsRefusedInFileAndAppliedInStoredConfiguration(t *testin
 			stored, err := ParseTyped("stored", []byte(content), Typing{UntypedViews: []string{AllViews}})
 			require.NoError(t, err)
 			for _, isSet := range []bool{false, true} {
-				_, isFound := stored.FindTable([]byte("v")).View.AppendRow(nil, []byte("v:1"), []viewlang.Input{{Value: fmt.Appendf(nil, `{"a":%t}`, isSet), Version: 1}})
+				_, isFound := stored.FindTable([]byte("v")).View.AppendRow(nil, []byte("v:1"),
+					[]viewlang.Input{{Value: fmt.Appendf(nil, `{"a":%t}`, isSet), Version: 1}})
 				require.Equal(t, !isSet, isFound, fields)
 			}
 		}
@@ -45,7 +46,8 @@ func TestLeadingNegationIsRefusedInFileAndAppliedInStoredConfiguration(t *testin
 
 func TestTypeErrorIsRefusedInFileAndLoadsInStoredConfiguration(t *testing.T) {
 	for source, expected := range map[string]string{
-		"id == 5": "column 4: text cannot be compared with number", "id * 2": "an operand has the type text, expected a number", "upper(1)": "expected a string",
+		"id == 5": "column 4: text cannot be compared with number",
+		"id * 2":  "an operand has the type text, expected a number", "upper(1)": "expected a string",
 		"id in ['1', 2]": "cannot be compared", "id not in 1..3": "cannot be compared",
 		"any([1, 2], (#) == id)": "cannot be compared",
 		"len(row.a) && true":     "expected a boolean", "all(row.a, 1)": "expected a boolean", "last()": "does not take 0 arguments", "map(row.a,#x)": "unknown name #x",

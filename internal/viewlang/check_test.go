@@ -232,7 +232,9 @@ func TestJoinRendersKeyAsItsTableDoes(t *testing.T) {
 
 func TestPlaceholderThatSpansColumnsJoinsEachByItsValue(t *testing.T) {
 	for dataType, expected := range map[string]string{"bigint": "u:{7}:a", "numeric(4,1)": "u:{7.0}:a"} {
-		inputs := map[string]*Schema{"t": buildSchema("t:{<integer>}:<text>"), "u": buildSchema("u:{<" + dataType + ">}:<text>")}
+		inputs := map[string]*Schema{
+			"t": buildSchema("t:{<integer>}:<text>"), "u": buildSchema("u:{<" + dataType + ">}:<text>"),
+		}
 		definition, _, _ := compileView(t, cardView, inputs)
 		actual, _ := definition.AppendInputKey(nil, []byte("v:{7}:a"), 1)
 		require.Equal(t, expected, string(actual))

@@ -22,8 +22,8 @@ func (f *Forwarder) hashConnection(connection commit.Connection) uint64 {
 	return maphash.Comparable(f.history.seed, connection)
 }
 
-// hasLocalConcurrentWrite reports whether another connection of this cache has changed a key of request since entry was sent.
-// A cache that was busy or paused reads its connections in any order. The caller holds the mutex.
+// hasLocalConcurrentWrite reports whether another connection of this cache has changed a key of request since entry
+// was sent. A cache that was busy or paused reads its connections in any order. The caller holds the mutex.
 func (f *Forwarder) hasLocalConcurrentWrite(request *commit.Request, entry *submission) bool {
 	isByOtherConnection, _ := f.history.findChanges(request, f.hashConnection(entry.connection), entry.sentAfter)
 	return isByOtherConnection || f.history.mayLackChanges(f.hashConnection(entry.connection), entry.sentAfter)
@@ -94,7 +94,8 @@ func (f *Forwarder) encodeClosedClients(batch *pendingBatch, areOpen map[commit.
 		if entry := &batch.submissions[index]; !areOpen[entry.connection] {
 			entry.mayBeWithdrawn = true
 			buffer = codec.AppendUint(codec.AppendUint(buffer, index), subtractDrift(entry.sentAfter.Sub(batch.sentAfter)))
-			buffer = codec.AppendBool(buffer, request.Decode(encodedRequest) == nil && f.hasLocalConcurrentWrite(&request, entry))
+			hasConcurrentWrite := request.Decode(encodedRequest) == nil && f.hasLocalConcurrentWrite(&request, entry)
+			buffer = codec.AppendBool(buffer, hasConcurrentWrite)
 		}
 		index++
 	}
@@ -109,7 +110,9 @@ func decodeClosedClients(confirmation *attempt) (clients map[int]closedClient) {
 				clients = map[int]closedClient{}
 			}
 			index := int(decoder.ReadUint())
-			clients[index] = closedClient{sentAfter: confirmation.sentAfter.Add(decoder.ReadDuration()), hasLocalConcurrentWrite: decoder.ReadBool()}
+			clients[index] = closedClient{
+				sentAfter: confirmation.sentAfter.Add(decoder.ReadDuration()), hasLocalConcurrentWrite: decoder.ReadBool(),
+			}
 		}
 	}
 	return clients

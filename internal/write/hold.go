@@ -122,7 +122,8 @@ func (q *holdQueue) hasConcurrentWrite(next *attempt, since clock.Time, closedCl
 func (q *holdQueue) holdAttempt(next *attempt, now clock.Time) bool {
 	sessionBlockers := appendBlocker(appendBlocker(nil, q.bySession[next.Session]), q.bySession[next.GetInteractiveSession()])
 	keyBlockers := q.findKeyBlockers(next, now)
-	if len(sessionBlockers)+len(keyBlockers) == 0 && !next.needsChallenge && !q.hasConcurrentWrite(next, next.sentAfter, nil) {
+	if len(sessionBlockers)+len(keyBlockers) == 0 && !next.needsChallenge &&
+		!q.hasConcurrentWrite(next, next.sentAfter, nil) {
 		return false
 	}
 	held := &heldAttempt{attempt: next, challengeRoute: next.origin, heldAt: now, reservedUntil: now, sessionBlockers: sessionBlockers, keyBlockers: keyBlockers, windowCost: next.cost}
@@ -212,7 +213,8 @@ func (q *holdQueue) withdrawRequests(held *heldAttempt) {
 	for encodedRequest := range SplitList(held.Requests) {
 		if client, isClosed := held.closedClients[index]; isClosed {
 			_, isByOtherCache := q.history.checkRequest(encodedRequest, held.Session, client.sentAfter)
-			if isPassed, _ := q.history.checkRequest(encodedRequest, held.Session, held.challengedAt+1); isPassed || isByOtherCache || client.hasLocalConcurrentWrite {
+			isPassed, _ := q.history.checkRequest(encodedRequest, held.Session, held.challengedAt+1)
+			if isPassed || isByOtherCache || client.hasLocalConcurrentWrite {
 				encodedRequest = nil
 			}
 		}

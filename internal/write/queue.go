@@ -89,7 +89,8 @@ func (q *attemptQueue) popAttempt(now clock.Time, mayStart bool, baseLatency tim
 	q.startedCost += first.cost
 	q.intervalCost += first.cost
 	// A window is spread over the base latency, so that it never starts as a burst.
-	pause := time.Duration(float64(first.cost) * max(float64(baseLatency)/latencyFactor/float64(max(q.limit, first.cost)), float64(time.Second)/q.computeRate()))
+	minPausePerCost := float64(baseLatency) / latencyFactor / float64(max(q.limit, first.cost))
+	pause := time.Duration(float64(first.cost) * max(minPausePerCost, float64(time.Second)/q.computeRate()))
 	q.nextStartAt = max(q.nextStartAt, now.Add(-q.pacingCredit)).Add(min(pause, stallTimeout))
 	return first
 }

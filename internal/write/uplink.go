@@ -55,7 +55,9 @@ type uplink struct {
 }
 
 func newUplink(env *environment.Environment, onReply func(*attemptReply)) *uplink {
-	return &uplink{env: env, onReply: onReply, timer: watch.NewTimer(0), probedLinks: map[string]*link{}, nextSendAt: env.Clock.Now()}
+	return &uplink{
+		env: env, onReply: onReply, timer: watch.NewTimer(0), probedLinks: map[string]*link{}, nextSendAt: env.Clock.Now(),
+	}
 }
 
 // run calls step, which must call beginStep, whenever one is scheduled, until ctx ends.

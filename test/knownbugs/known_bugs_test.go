@@ -23,7 +23,8 @@ import (
 
 var (
 	runsScripts      = flag.Bool("known-bugs", false, "run the scripts, which need the programs that .ci/known-bugs names")
-	testedExecutable = flag.String("executable", "", "the absolute path of the freshpath that the scripts test; the default is a build of this tree")
+	testedExecutable = flag.String("executable", "",
+		"the absolute path of the freshpath that the scripts test; the default is a build of this tree")
 )
 
 const (
@@ -106,7 +107,9 @@ func (w worker) runScript(t *testing.T, executable, script string) (showsBug boo
 }
 
 // runEachScript calls check in a parallel subtest for each script named fileName.
-func runEachScript(t *testing.T, fileName string, check func(t *testing.T, isRace bool, runScript func() (showsBug bool, _ error))) {
+func runEachScript(
+	t *testing.T, fileName string, check func(t *testing.T, isRace bool, runScript func() (showsBug bool, _ error)),
+) {
 	if !*runsScripts {
 		t.Skip("pass -known-bugs")
 	}

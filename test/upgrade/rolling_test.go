@@ -35,7 +35,8 @@ import (
 
 var (
 	isEnabled = flag.Bool("rolling", false, "run TestRollingUpgrade")
-	isLong    = flag.Bool("long", false, "use three distant regions, gateways, more keys and more load, and kill a node of each role")
+	isLong    = flag.Bool("long", false,
+		"use three distant regions, gateways, more keys and more load, and kill a node of each role")
 
 	previousExecutable = flag.String("previous", "", "executable to upgrade from (default: this source tree)")
 	nextExecutable     = flag.String("next", "", "executable with a later cluster version (default: nextReleaseEdits)")

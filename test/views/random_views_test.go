@@ -83,7 +83,9 @@ func compareRandomViews(t *testing.T, caseCount int, kinds ...string) {
 			}
 		})
 	}
-	for _, cause := range slices.SortedFunc(maps.Keys(causeCounts), func(a, b string) int { return causeCounts[b] - causeCounts[a] }) {
+	for _, cause := range slices.SortedFunc(maps.Keys(causeCounts), func(a, b string) int {
+		return causeCounts[b] - causeCounts[a]
+	}) {
 		t.Logf("%6d refused: %s", causeCounts[cause], cause)
 	}
 	for _, category := range slices.Sorted(maps.Keys(counts)) {

@@ -185,7 +185,8 @@ func (g *viewGenerator) addSort() {
 		order,
 	)
 	g.sql = fmt.Sprintf(`SELECT 'v:all', to_jsonb(ids) FROM (SELECT ARRAY(SELECT id FROM facts WHERE %s AND %s IS NOT NULL
-		ORDER BY %[2]s %s, array_position(%s, id) LIMIT 9) AS ids) WHERE ids <> '{}'`, g.filterSQL, rank.sql, order, inputOrderMarker)
+		ORDER BY %[2]s %s, array_position(%s, id) LIMIT 9) AS ids) WHERE ids <> '{}'`,
+		g.filterSQL, rank.sql, order, inputOrderMarker)
 }
 
 // addOrder sorts a few groups by up to three fields, which can be null.

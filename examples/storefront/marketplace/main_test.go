@@ -45,7 +45,10 @@ const aislesSQL = `SELECT DISTINCT format('/stores/%s/aisles/%s/by-ORDER', store
 var comparisons = []comparison{
 	{strings.Replace(aislesSQL, "ORDER", "price", 1), "list_aisle_by_price", []int{3, 0}, 24},
 	{strings.Replace(aislesSQL, "ORDER", "name", 1), "list_aisle_by_name", []int{1, 0}, 24},
-	{`SELECT DISTINCT format('/shoppers/%s/orders', shopper_id), shopper_id FROM shop.orders`, "list_shopper_orders", []int{4, 0}, 10},
+	{
+		`SELECT DISTINCT format('/shoppers/%s/orders', shopper_id), shopper_id FROM shop.orders`,
+		"list_shopper_orders", []int{4, 0}, 10,
+	},
 	{`SELECT format('/orders/%s/items', id), id FROM shop.orders`, "list_order_items", nil, 100},
 }
 
@@ -122,7 +125,8 @@ func (m *marketplace) loadPage(target string) (status int, page string) {
 		for _, cookie := range m.cookies {
 			request.AddCookie(cookie)
 		}
-		if m.handler.ServeHTTP(response, request); response.Code != http.StatusServiceUnavailable || time.Now().After(deadline) {
+		if m.handler.ServeHTTP(response, request); response.Code != http.StatusServiceUnavailable ||
+			time.Now().After(deadline) {
 			return response.Code, response.Body.String()
 		}
 	}

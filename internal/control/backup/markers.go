@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// maxMarkerCount is how many chains of running or interrupted imports can continue. No age can show that one is abandoned.
+	// maxMarkerCount is how many chains of running or interrupted imports can continue. No age can show that one is
+	// abandoned.
 	maxMarkerCount      = 10_000
 	markerPruneInterval = 10 * time.Minute
 )

@@ -194,7 +194,9 @@ func checkLastCommit(database settings.Database, next RestoreState) error {
 		return nil
 	}
 	var storedVersion freshness.CommitIndex
-	_, err := database.ReadRows([][]byte{[]byte(next.MarkerKey)}, func(_ int, _ []byte, version freshness.CommitIndex) { storedVersion = version })
+	_, err := database.ReadRows([][]byte{[]byte(next.MarkerKey)}, func(_ int, _ []byte, version freshness.CommitIndex) {
+		storedVersion = version
+	})
 	if err == nil && storedVersion != next.MarkerVersion {
 		return newRefusal("the source has lost commit_index=%d of this run", next.MarkerVersion)
 	}

@@ -19,7 +19,8 @@ func (f *Fleet) diagnoseTables() (findings []Finding) {
 			findings = append(findings, reported...)
 		} else if view := table.View; view != nil && view.Refusal != "" && !view.AwaitsColumns {
 			detail := table.Name + ": " + view.Refusal
-			findings = append(findings, Finding{Cause: CauseTableBlocked, Detail: detail, Regions: f.listRegions(), Table: table.Name})
+			findings = append(findings,
+				Finding{Cause: CauseTableBlocked, Detail: detail, Regions: f.listRegions(), Table: table.Name})
 		} else if view != nil {
 			findings = append(findings, f.diagnoseView(table.Name, builders)...)
 		}

@@ -86,7 +86,8 @@ func FetchSeedDocument(ctx context.Context, httpAddresses []string) (*settings.D
 	return nil, failures[len(failures)-1]
 }
 
-// FetchLaterDocument returns document, or later settings from a source member, or from any node if those have only their files.
+// FetchLaterDocument returns document, or later settings from a source member, or from any node if those have only
+// their files.
 func FetchLaterDocument(ctx context.Context, document *settings.Document) *settings.Document {
 	if document = fetchLatestDocument(ctx, document, listSources(document.Topology)); document.IsProvisional() {
 		return fetchLatestDocument(ctx, document, document.Topology.ListAllNodes())
@@ -153,7 +154,8 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 	// The nodes of an interrupted run have left the topology, but clients may still use them.
 	deactivatedNodes := listDeactivatedNodes(previous, edited)
 	for _, name := range slices.Concat(change.Drain, change.Remove) {
-		if member, err := document.FindListedOrRemovedNode(name); err == nil && !slices.ContainsFunc(deactivatedNodes, func(other topology.Node) bool { return other.Name == name }) {
+		if member, err := document.FindListedOrRemovedNode(name); err == nil &&
+			!slices.ContainsFunc(deactivatedNodes, func(other topology.Node) bool { return other.Name == name }) {
 			deactivatedNodes = append(deactivatedNodes, member)
 		}
 	}

@@ -129,7 +129,9 @@ func describeUnreadyOrOlder(status node.Status, maxAge time.Duration) string {
 // alternatives are not.
 func checkReadiness(ctx context.Context, previous, next *topology.Map) error {
 	compareViews := newViewComparison(ctx, previous)
-	activatedNodes := slices.DeleteFunc(listDeactivatedNodes(next, previous), func(member topology.Node) bool { return member.Role == topology.RoleSource })
+	activatedNodes := slices.DeleteFunc(listDeactivatedNodes(next, previous), func(member topology.Node) bool {
+		return member.Role == topology.RoleSource
+	})
 	if pendingNodes := findPendingNodes(ctx, activatedNodes, compareViews(describeUnready)); len(pendingNodes) > 0 {
 		return fmt.Errorf("these nodes would be used before they are ready; start them first, or pass --force:\n%s", formatPendingNodes(pendingNodes))
 	}
@@ -146,8 +148,10 @@ func checkReadiness(ctx context.Context, previous, next *topology.Map) error {
 			continue
 		}
 		alternatives, neededCount := listAlternatives(next, deactivatedNode)
-		if pendingNodes := findPendingNodes(ctx, alternatives, checks[deactivatedNode.Name]); len(pendingNodes) > 0 && len(alternatives)-len(pendingNodes) < neededCount {
-			return fmt.Errorf("too few ready nodes would remain without %s; repair these first, or pass --force:\n%s", deactivatedNode.Name, formatPendingNodes(pendingNodes))
+		pendingNodes := findPendingNodes(ctx, alternatives, checks[deactivatedNode.Name])
+		if len(pendingNodes) > 0 && len(alternatives)-len(pendingNodes) < neededCount {
+			return fmt.Errorf("too few ready nodes would remain without %s; repair these first, or pass --force:\n%s",
+				deactivatedNode.Name, formatPendingNodes(pendingNodes))
 		}
 	}
 	if previous.HasHead() && !next.HasHead() {

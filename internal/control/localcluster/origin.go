@@ -14,7 +14,8 @@ import (
 	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
-// origin holds the options of earlier starts that also bind later ones. A directory without the file has the zero value.
+// origin holds the options of earlier starts that also bind later ones. A directory without the file has the zero
+// value.
 type origin struct {
 	// IsManualInit is stored before the source can grow, so that a copy from before a growth has it too.
 	IsManualInit bool `json:"is_manual_init"`
@@ -29,7 +30,9 @@ func (o origin) canGrow() bool { return o.IsManualInit || o.HadLargeSource }
 
 // loadOrigin returns the stored origin, and its successor for a start with options and plan. It refuses a restore into
 // another cluster, as the source would, but before the start has changed that cluster's topology or configuration.
-func (d *clusterDirectory) loadOrigin(options Options, previousPlan, plan *topology.Map) (stored, next origin, _ error) {
+func (d *clusterDirectory) loadOrigin(
+	options Options, previousPlan, plan *topology.Map,
+) (stored, next origin, _ error) {
 	content, err := os.ReadFile(d.getPrivatePath(originFileName))
 	if err == nil {
 		err = json.Unmarshal(content, &stored)

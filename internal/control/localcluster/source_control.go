@@ -60,7 +60,8 @@ func (c *Cluster) hasJoinedMember(ctx context.Context, member topology.Node) (bo
 // release is not standalone from its initialization.
 func (c *Cluster) makeSourceStandalone(ctx context.Context) error {
 	sources := members.List(c.placement)
-	if c.directory.origin.canGrow() || !c.directory.isReused || c.options.Host != nil || c.directory.config.Postgres != nil {
+	if c.directory.origin.canGrow() || !c.directory.isReused || c.options.Host != nil ||
+		c.directory.config.Postgres != nil {
 		return nil
 	}
 	if hasJoinedMember, err := c.hasJoinedMember(ctx, sources[0]); hasJoinedMember || err != nil {

@@ -57,8 +57,9 @@ func TestSavedFormsGiveTheSameRows(t *testing.T) {
 func TestBadRowsAreNamedByLine(t *testing.T) {
 	for format, rows := range map[Format]map[string]string{
 		FormatCSV: {
-			"price:a,1,99": "has no column", "price:a": `"value" is missing`, ",1": "key is empty", `price:a,"{"a":1}"`: "double the quotes",
-			"price:a,\xe9": "--encoding", "price:a, 1": "--spaces", `price:a,"1`: "double the quotes",
+			"price:a,1,99": "has no column", "price:a": `"value" is missing`, ",1": "key is empty",
+			`price:a,"{"a":1}"`: "double the quotes",
+			"price:a,\xe9":      "--encoding", "price:a, 1": "--spaces", `price:a,"1`: "double the quotes",
 		},
 		FormatJSONLines: {
 			`{"key":"a","value":null}`: `"value" is missing`, `{"key":"a","value":1,"Value":2}`: "twice", `[1]`: "one JSON object",

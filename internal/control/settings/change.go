@@ -73,7 +73,8 @@ func (c *Change) checkConfigVersion(current *Document) error {
 		return nil
 	}
 	return fmt.Errorf("the configuration changed from version %d to %d while the views were being built; "+
-		"compare the file with `freshpath config show --yaml`, and apply it again", c.ExpectedConfigVersion, current.ConfigVersion)
+		"compare the file with `freshpath config show --yaml`, and apply it again",
+		c.ExpectedConfigVersion, current.ConfigVersion)
 }
 
 // applyTo returns the successor of current, which keeps the version of each unchanged part. voters

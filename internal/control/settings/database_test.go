@@ -46,7 +46,8 @@ func (unreachableDatabase) UpdateTyping(_ string, recorded config.Typing) config
 
 func TestUnreachableDatabaseRefusesNoChange(t *testing.T) {
 	authority := NewAuthority(nil, unreachableDatabase{error: errors.New("timeout")})
-	require.ErrorIs(t, authority.checkDatabase(newVersionedDocument(1, 1, ""), newVersionedDocument(2, 1, ""), &Change{}), errRetryable)
+	require.ErrorIs(t, authority.checkDatabase(newVersionedDocument(1, 1, ""), newVersionedDocument(2, 1, ""), &Change{}),
+		errRetryable)
 }
 
 func TestSoleSourceNodeFetchesSettingsFromOtherNodes(t *testing.T) {

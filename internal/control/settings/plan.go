@@ -18,7 +18,8 @@ type Plan struct {
 	Effects map[string]string `json:"effects"`
 	// Compressed is the Document that it would store, without its new versions.
 	Compressed []byte `json:"document"`
-	// ConfigVersion is that of the configuration that it would replace, or zero if the leader lacks Change.ExpectedConfigVersion.
+	// ConfigVersion is that of the configuration that it would replace, or zero if the leader lacks
+	// Change.ExpectedConfigVersion.
 	ConfigVersion uint64 `json:"config_version,omitempty"`
 }
 
@@ -86,7 +87,9 @@ func (a *Authority) planChange(previous, next *Document) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{Effects: map[string]string{}, Compressed: next.compress(), ConfigVersion: a.store.GetDocument().ConfigVersion}
+	plan := &Plan{
+		Effects: map[string]string{}, Compressed: next.compress(), ConfigVersion: a.store.GetDocument().ConfigVersion,
+	}
 	if planner, loadsTables := a.database.(tablePlanner); loadsTables {
 		if plan.Effects, err = planner.PlanTables(after); err != nil {
 			return nil, fmt.Errorf("%w: %w", errRetryable, err)

@@ -151,8 +151,8 @@ func (s *Store) fetchRevocations(ctx context.Context, node topology.Node) collec
 	return collectionResult{lastCollectionID: lastCollectionID, isResponsive: isResponsive}
 }
 
-// retryingCallers holds the partialCollection of each caller whose change has failed only with errConcurrentChange. A wait
-// for silent nodes at each retry would make it fail again, and the leader had accepted its token without them.
+// retryingCallers holds the partialCollection of each caller whose change has failed only with errConcurrentChange. A
+// wait for silent nodes at each retry would make it fail again, and the leader had accepted its token without them.
 type retryingCallers struct {
 	mutex       sync.Mutex
 	collections map[*security.Principal]*partialCollection
@@ -173,7 +173,9 @@ func (r *retryingCallers) recordCollection(caller *security.Principal, partial *
 func (r *retryingCallers) findCollection(caller *security.Principal, now clock.Time) *partialCollection {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	maps.DeleteFunc(r.collections, func(_ *security.Principal, partial *partialCollection) bool { return partial.expiresAt <= now })
+	maps.DeleteFunc(r.collections, func(_ *security.Principal, partial *partialCollection) bool {
+		return partial.expiresAt <= now
+	})
 	return r.collections[caller]
 }
 

@@ -114,7 +114,10 @@ func NewStore(env *environment.Environment, forcedTopology *topology.Map) *Store
 	env.AwaitsSettings.Store(true)
 	env.Settings.Store(&environment.Settings{Config: env.Config.Load(), Topology: env.Topology.Load()})
 	first := newRevision(NewProvisional(env.Config.Load().Text, env.Topology.Load()))
-	s := &Store{mutex: make(diskMutex, 1), env: env, forcedTopology: forcedTopology, current: watch.NewValue(first), failure: watch.NewValue(""), evidence: readEvidence(env), startedAt: env.Clock.Now()}
+	s := &Store{
+		mutex: make(diskMutex, 1), env: env, forcedTopology: forcedTopology,
+		current: watch.NewValue(first), failure: watch.NewValue(""), evidence: readEvidence(env), startedAt: env.Clock.Now(),
+	}
 	s.collectionCalls = newCollectionCalls()
 	s.saved.Store(first)
 	s.pendingHashes.Store(new([]string))
@@ -144,7 +147,8 @@ func (s *Store) adopt(offered *revision, isAuthoritative bool) error {
 	defer s.mutex.Unlock()
 	previous := s.current.Load()
 	next := previous.mergeNewer(offered.Document)
-	if isAuthoritative && !offered.IsProvisional() && offered.GetVersions() == previous.GetVersions() && offered.getDigest() != previous.getDigest() {
+	if isAuthoritative && !offered.IsProvisional() && offered.GetVersions() == previous.GetVersions() &&
+		offered.getDigest() != previous.getDigest() {
 		next = new(*offered.Document)
 	}
 	if next == previous.Document {

@@ -129,8 +129,8 @@ func (a *audit) auditPage(ctx context.Context, s *sample, cache *cacheNode, pref
 	}
 }
 
-// auditAnswers checks and counts the answers of one reply, and consumes tokens for its size. checkReply, if set, checks them
-// together. It learns whether the reference has the as-of of the last one.
+// auditAnswers checks and counts the answers of one reply, and consumes tokens for its size. checkReply, if set,
+// checks them together. It learns whether the reference has the as-of of the last one.
 func (a *audit) auditAnswers(
 	ctx context.Context, s *sample, cache *cacheNode, answers []answer, checkReply func(isDecidable bool) *Violation,
 ) {

@@ -28,7 +28,8 @@ type describer struct {
 func (d *describer) encodeDescription(settings *environment.Settings, hasRanges bool, knownTag string) ([]byte, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.configuration != settings.Config || d.placement != settings.Topology || d.configVersion != settings.ConfigVersion ||
+	if d.configuration != settings.Config || d.placement != settings.Topology ||
+		d.configVersion != settings.ConfigVersion ||
 		d.hasRanges != hasRanges {
 		description := buildDescription(settings.Config, settings.Topology)
 		for i, table := range settings.Config.Tables {

@@ -125,7 +125,9 @@ func TestSheddingRefusesOnlyPipelinedReads(t *testing.T) {
 	require.NoError(t, errors.Join(err, listener.Close()))
 	ctx := descriptors.NewConnectionLimit(1).AdmitSocket(t.Context(), accepted)
 	turn := testenv.StartShedding(f.env, 2*admission.MaxOverloadDelay)
-	go (&connection{server: f.server, ctx: ctx, socket: accepted.(*delivery.Conn), slot: descriptors.GetSlot(ctx), turn: turn}).serve()
+	go (&connection{
+		server: f.server, ctx: ctx, socket: accepted.(*delivery.Conn), slot: descriptors.GetSlot(ctx), turn: turn,
+	}).serve()
 	client.sendText(plainGet+plainPut+plainBatch).requireReplies(`^503 .*"STALE","refusal_code":"overloaded"`, `"commit_index":2`, "^503")
 	client.sendText(plainGet).requireReplies("^200 OK 1$")
 }

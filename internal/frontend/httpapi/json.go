@@ -89,8 +89,8 @@ func checkRepeatedNames(value gjson.Result, isStruct bool) error {
 	return nil
 }
 
-// findSpecialBytes marks the top bit of the first byte of word that is not ASCII or needs an escape in a JSON string, and
-// of no earlier one. Subtracting from a byte sets its top bit if it was smaller.
+// findSpecialBytes marks the top bit of the first byte of word that is not ASCII or needs an escape in a JSON string,
+// and of no earlier one. Subtracting from a byte sets its top bit if it was smaller.
 func findSpecialBytes(word uint64) uint64 {
 	const ones, topBits = 0x01010101_01010101, 0x80808080_80808080
 	return (word | (word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)) & topBits

@@ -90,9 +90,12 @@ func (s *Server) waitForKeyRoutes(ctx context.Context) *api {
 // Serve accepts connections until ctx ends, and returns after they are closed. listener must have been
 // opened after NewServer.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	swept := delivery.NewListener(listener, s.env.Clock, s.createdAt, &s.env.ReplyMemory, func(string) { s.expiredReplies.Inc() })
+	swept := delivery.NewListener(listener, s.env.Clock, s.createdAt, &s.env.ReplyMemory, func(string) {
+		s.expiredReplies.Inc()
+	})
 	swept.NodeName = s.env.Self.Name
-	wire.AcceptConnections(ctx, swept, descriptors.NewConnectionLimit(s.maxConnections), func(ctx context.Context, socket net.Conn) {
+	limit := descriptors.NewConnectionLimit(s.maxConnections)
+	wire.AcceptConnections(ctx, swept, limit, func(ctx context.Context, socket net.Conn) {
 		(&connection{server: s, ctx: ctx, socket: socket.(*delivery.Conn), slot: descriptors.GetSlot(ctx)}).serve()
 	})
 }

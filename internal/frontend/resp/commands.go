@@ -169,7 +169,9 @@ func (c *connection) rejectUnknownCommand(name []byte) error {
 		c.inputErr = errHTTPRequest
 		return errHTTPRequest
 	}
-	return fmt.Errorf("unknown command %.80q: the data commands are GET, MGET, EXISTS, SET, MSET, DEL, FGET, FMGET, FRANGE and FCOMMIT", name)
+	return fmt.Errorf(
+		"unknown command %.80q: the data commands are GET, MGET, EXISTS, SET, MSET, DEL, FGET, FMGET, FRANGE and FCOMMIT",
+		name)
 }
 
 func newSubcommandError(arguments [][]byte) error {

@@ -24,7 +24,8 @@ func TestPageVectors(t *testing.T) {
 		rowCount, rowBytes, _ := builder.GetPage().MeasureRows()
 		expected, err := hex.DecodeString(vector.Packed)
 		require.NoError(t, err)
-		actual := appendPackedPage(nil, []byte(vector.Prefix), builder.GetPage(), rowCount, rowBytes, []byte(vector.NextCursor))
+		actual := appendPackedPage(nil, []byte(vector.Prefix), builder.GetPage(), rowCount,
+			rowBytes, []byte(vector.NextCursor))
 		require.Equal(t, fmt.Sprintf("$%d\r\n%s\r\n", len(expected), expected), string(actual), vector.Name)
 	}
 }

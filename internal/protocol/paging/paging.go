@@ -85,7 +85,8 @@ func (t *Table) ResolveQuery(query *Query, storedPrefix []byte) (lookup.Range, f
 	if err != nil || len(decoded) < digestBytes {
 		return selected, 0, ErrInvalidCursor
 	}
-	digest, decoder := t.computeDigest(storedPrefix, query.IsReverse, decoded[digestBytes:]), codec.NewDecoder(decoded[digestBytes:])
+	digest := t.computeDigest(storedPrefix, query.IsReverse, decoded[digestBytes:])
+	decoder := codec.NewDecoder(decoded[digestBytes:])
 	format, floor := decoder.ReadUint(), freshness.ReadIndex(&decoder)
 	selected.Start, selected.HasStart = string(decoder.ReadRemaining()), true
 	if !bytes.HasPrefix(decoded, digest[:digestBytes]) || format != cursorFormat || decoder.Finish() != nil ||

@@ -93,7 +93,8 @@ func (l *link) isResponsive(now time.Time) bool {
 // computeProbeInterval keeps a gateway informed even without reads, because its caches select it by its report.
 func (c *Client) computeProbeInterval(l *link, now time.Time) time.Duration {
 	switch {
-	case len(l.calls) > 0 || now.Before(c.probesUntil) || c.env.Self.Role == topology.RoleGateway && now.Before(c.activeUntil):
+	case len(l.calls) > 0 || now.Before(c.probesUntil) ||
+		c.env.Self.Role == topology.RoleGateway && now.Before(c.activeUntil):
 		return busyProbeInterval
 	case !l.isResponsive(now) || l.reportedAge > healthyAge && l.reportedAge <= maxSettingsAge:
 		return idleUpdateInterval

@@ -252,7 +252,8 @@ func (s *Server) admitRead(h *holder, batch *lookup.Batch) error {
 	defer s.mutex.Unlock()
 	rowCount := batch.Range.CountRows(len(batch.Items))
 	s.peak.recordArrivals(rowCount, receivedAt)
-	if !s.ledger.spendTokens(&h.account, rowCount, receivedAt) && !negativecontrol.IsEnabled(negativecontrol.NoEscalationCap) {
+	if !s.ledger.spendTokens(&h.account, rowCount, receivedAt) &&
+		!negativecontrol.IsEnabled(negativecontrol.NoEscalationCap) {
 		return errNoToken
 	}
 	return nil

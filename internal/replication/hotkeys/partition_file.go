@@ -16,8 +16,9 @@ import (
 	"github.com/betterfield/freshpath/internal/rowcache/partition"
 )
 
-// A partition file is a sequence of checksummed records: its header, and then one partition.Transfer for each partition,
-// in the order of their indexes. Each is checked against the stream like the delayed reply of another cache.
+// A partition file is a sequence of checksummed records: its header, and then one partition.Transfer for each
+// partition, in the order of their indexes. Each is checked against the stream like the delayed reply of another
+// cache.
 const partitionFileFormat = 1
 
 // PartitionFileHeader describes a partition file.

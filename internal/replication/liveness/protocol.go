@@ -32,7 +32,8 @@ const (
 	minRedialDelay = 10 * time.Millisecond
 )
 
-// serveReports holds each reply but the first until this node's next tick of pollInterval, or until an exit is reported.
+// serveReports holds each reply but the first until this node's next tick of pollInterval, or until an exit is
+// reported.
 func (d *Detector) serveReports(ctx context.Context, conn *wire.Conn) {
 	_, exited := d.lastExited.Watch()
 	var receivedAt clock.Time
@@ -72,7 +73,8 @@ func (d *Detector) appendReports(buffer []byte, receivedAt clock.Time, furtherCo
 	for hash, state := range d.states {
 		if age := state.issuedAt.ComputeAge(now); age <= idleTimeout {
 			buffer = codec.AppendUint(codec.AppendUint(buffer, hash), freshness.RoundUpToMilliseconds(age))
-			buffer = codec.EndFields(codec.AppendBoolField(codec.AppendBool(buffer, state.isFresh), tagHasExited, state.hasExited))
+			buffer = codec.AppendBool(buffer, state.isFresh)
+			buffer = codec.EndFields(codec.AppendBoolField(buffer, tagHasExited, state.hasExited))
 		}
 	}
 	return buffer
@@ -86,7 +88,8 @@ func (d *Detector) mergeReports(payload []byte, requestedAt clock.Time) (hasFurt
 	held := min(decoder.ReadDuration(), d.env.Clock.Now().Sub(requestedAt))
 	hasFurtherReply = decoder.ReadFields().GetUint(tagReplyCount) > 0
 	for len(decoder.GetRemaining()) > 0 {
-		state, age := d.states[decoder.ReadUint()], time.Duration(decoder.ReadBoundedUint(uint64(idleTimeout.Milliseconds())))*time.Millisecond
+		state := d.states[decoder.ReadUint()]
+		age := time.Duration(decoder.ReadBoundedUint(uint64(idleTimeout.Milliseconds()))) * time.Millisecond
 		received := report{issuedAt: freshness.ConvertAge(requestedAt, held, age), isFresh: decoder.ReadBool()}
 		if received.hasExited = decoder.ReadFields().GetBool(tagHasExited); state != nil {
 			d.mergeReport(state, received)

@@ -26,7 +26,8 @@ func NewFollower(env *environment.Environment, pool *routing.Pool, options strea
 		Clock: env.Clock, Dialer: node, HasSettings: node.hasSettings,
 		Self: env.Self, Validity: &env.Validity, SavedWatermarks: &env.SavedWatermarks, Logger: env.Logger,
 		Topology: env.Topology, InjectedLag: env.InjectedLag, GetTightestBudget: node.getTightestBudget,
-		RecordWait: env.WriteDelay.RecordWait, GetWriteDelay: env.WriteDelay.GetOwn, GetBulkPause: env.WriteDelay.GetOwnBulkPause,
+		RecordWait: env.WriteDelay.RecordWait, GetWriteDelay: env.WriteDelay.GetOwn,
+		GetBulkPause:    env.WriteDelay.GetOwnBulkPause,
 		CreateSpoolFile: node.createSpoolFile, ReportConflict: node.reportConflict,
 	}
 	if options.Request.Dataset == stream.BaseDataset {

@@ -372,7 +372,9 @@ func parseConfig(t testing.TB, settings string) *config.Config {
 	}
 	tables := map[string]viewlang.Table{}
 	for _, mapping := range configuration.Postgres.Tables {
-		table := viewlang.Table{KeyLiterals: mapping.KeyLiterals, ValueColumns: []viewlang.Column{{Type: "json"}}, IsSingleValue: true}
+		table := viewlang.Table{
+			KeyLiterals: mapping.KeyLiterals, ValueColumns: []viewlang.Column{{Type: "json"}}, IsSingleValue: true,
+		}
 		for _, name := range mapping.KeyColumns {
 			table.KeyColumns = append(table.KeyColumns, viewlang.Column{Name: name, Type: "text"})
 		}

@@ -111,7 +111,8 @@ func newMetrics(c *Cache) *metrics {
 		streamPosition: describe("stream_position", "Commit index through which a stream is applied.", "dataset"),
 		windowBytes:    describe("window_bytes", "Memory of the changes that are kept because the replicas may lack them.", "dataset"),
 	}
-	fetchedKeys := newCounters("fetched_keys_total", "Keys fetched after coalescing, by kind: fill, inputs, source or warmup.", "kind")
+	fetchedKeys := newCounters("fetched_keys_total",
+		"Keys fetched after coalescing, by kind: fill, inputs, source or warmup.", "kind")
 	fetchCalls := newCounters("fetch_calls_total", "Calls that carried the fetched keys, by kind.", "kind")
 	for kind, label := range [fetchKindCount]string{"fill", "inputs", "source", "warmup"} {
 		m.fetchedKeys[kind], m.fetchCalls[kind] = fetchedKeys.WithLabelValues(label), fetchCalls.WithLabelValues(label)

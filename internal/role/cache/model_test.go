@@ -153,7 +153,8 @@ func (r *faultRun) readSnapshots(random *rand.Rand) {
 	drawDuration := func() time.Duration { return time.Duration([]int{0, 0, 0, 20, 300}[random.IntN(5)]) * time.Millisecond }
 	for ; time.Now().Before(r.deadline); time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond) {
 		batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{
-			Scope: lookup.Scope(random.IntN(3)), Budget: drawDuration(), Timeout: drawDuration(), RequiresFresh: random.IntN(4) == 0,
+			Scope: lookup.Scope(random.IntN(3)), Budget: drawDuration(), Timeout: drawDuration(),
+			RequiresFresh: random.IntN(4) == 0,
 		}}
 		for range 1 + random.IntN(16) {
 			key := []byte(r.drawKey(random, "order", "price", "stock", "strict", "card", "label", "copy"))

@@ -59,7 +59,9 @@ func (s *fakeSource) readPage(ctx context.Context, batch *lookup.Batch) {
 	watermark := s.model.issueWatermark(0)
 	member := &fakeUpstream{model: s.model, tracker: freshness.NewTracker(1)}
 	member.tracker.Advance(watermark.Index, watermark)
-	reader := serving.Reader{Clock: s.model.clock, FindDataset: func([]byte) (serving.Dataset, error) { return member, nil }}
+	reader := serving.Reader{
+		Clock: s.model.clock, FindDataset: func([]byte) (serving.Dataset, error) { return member, nil },
+	}
 	s.keyCount.Add(int64(batch.Range.Limit))
 	reader.ReadPending(ctx, batch)
 }
@@ -206,7 +208,8 @@ func TestPagesMatchModelUnderFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				settings := []string{withoutBypass, ""}[seed%2] + "cache: {max_memory: " + []string{"64KiB", "4MiB"}[seed/2%2] + "}\n"
+				maxMemory := []string{"64KiB", "4MiB"}[seed/2%2]
+				settings := []string{withoutBypass, ""}[seed%2] + "cache: {max_memory: " + maxMemory + "}\n"
 				c := startCluster(t, settings+withOrderedCopy, keyspace.AllSlots.GetPart(0, 2), keyspace.AllSlots.GetPart(1, 2))
 				run := &faultRun{testCluster: c, deadline: time.Now().Add(10 * time.Second)}
 				var workers sync.WaitGroup

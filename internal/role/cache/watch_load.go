@@ -205,7 +205,9 @@ func (w *rowWatch) newBatch() *lookup.Batch {
 func (w *rowWatch) readBatch(ctx context.Context, batch *lookup.Batch, kind readKind) {
 	defer batch.Arena.ReleaseValues()
 	if kind == readChangedRows {
-		lacksVersion := func(item lookup.Item) bool { return item.State != lookup.StateAnswered || item.ValidFrom > item.Floor }
+		lacksVersion := func(item lookup.Item) bool {
+			return item.State != lookup.StateAnswered || item.ValidFrom > item.Floor
+		}
 		if w.cache.ReadResident(batch) && !slices.ContainsFunc(batch.Items, lacksVersion) {
 			return
 		}

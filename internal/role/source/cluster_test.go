@@ -85,7 +85,9 @@ func startClusterWithRelays(t *testing.T, relayNames []string, roundTrips ...tim
 }
 
 func initializeSource(t testing.TB, first *source.Source) {
-	poller.WaitUntil(t, "the initialization", func() bool { return first.GetEmbeddedDatabase().Initialize(false, nil) == nil })
+	poller.WaitUntil(t, "the initialization", func() bool {
+		return first.GetEmbeddedDatabase().Initialize(false, nil) == nil
+	})
 }
 
 // newEnvironment returns an environment without a cluster ID, which the members choose.

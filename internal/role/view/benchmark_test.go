@@ -32,8 +32,9 @@ const (
 
 var (
 	benchmarkChangeCount = flag.Int("changes", 10_000_000, "number of changes that BenchmarkApply applies")
-	maxResidentBytes     = flag.Int("resident-bytes", defaultMaxResidentBytes, "size at which a benchmark's view moves to disk")
-	diskMemoryBytes      = flag.Int("disk-memory-bytes", 512<<20, "memory of the disk of a benchmark's view")
+	maxResidentBytes     = flag.Int("resident-bytes", defaultMaxResidentBytes,
+		"size at which a benchmark's view moves to disk")
+	diskMemoryBytes = flag.Int("disk-memory-bytes", 512<<20, "memory of the disk of a benchmark's view")
 )
 
 // rowGenerator returns the key of a row and a new value for it.
@@ -205,7 +206,8 @@ func BenchmarkRepricing(b *testing.B) {
 	generateRow := func(random *rand.Rand, rowNumber int) (key, value []byte) {
 		if rowNumber < productCount {
 			category := int(40 * random.Float64() * random.Float64())
-			return fmt.Appendf(nil, "product:%d", rowNumber), fmt.Appendf(nil, `{"category":%d,"name":"n%d"}`, category, rowNumber)
+			return fmt.Appendf(nil, "product:%d", rowNumber), fmt.Appendf(nil, `{"category":%d,"name":"n%d"}`,
+				category, rowNumber)
 		}
 		return fmt.Appendf(nil, "price:{%d}:%d", rowNumber/productCount, rowNumber%productCount),
 			fmt.Appendf(nil, `{"cents":%d,"updated_at":"2027-01-01T00:00:00+00:00"}`, random.IntN(2000))

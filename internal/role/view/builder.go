@@ -193,7 +193,9 @@ func (b *Builder) removeObsoleteState(identities []string) error {
 // GetStatus implements environment.Role. The index and the age are those of the oldest view.
 func (b *Builder) GetStatus() environment.Status {
 	workers, views, members := b.getWorkers(), map[string]viewStatus{}, map[string]map[string]bool{}
-	status := environment.Status{IsReady: workers != nil, Details: map[string]any{"views": views, "optional_members": members}}
+	status := environment.Status{
+		IsReady: workers != nil, Details: map[string]any{"views": views, "optional_members": members},
+	}
 	isFirst := true
 	for name, w := range workers {
 		progress := w.dataset.tracker.Load()

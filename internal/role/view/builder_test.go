@@ -282,9 +282,10 @@ func TestSplitSegmentKeepsTransactionsWhole(t *testing.T) {
 		}
 	}
 	var actual [][3]int
-	require.NoError(t, (&dataset{metrics: &viewMetrics{}}).splitSegment(segment, func(from, through freshness.CommitIndex, changes []change.Change) error {
-		actual = append(actual, [3]int{int(from), int(through), len(changes)})
-		return nil
-	}))
+	require.NoError(t, (&dataset{metrics: &viewMetrics{}}).splitSegment(segment,
+		func(from, through freshness.CommitIndex, changes []change.Change) error {
+			actual = append(actual, [3]int{int(from), int(through), len(changes)})
+			return nil
+		}))
 	require.Equal(t, [][3]int{{1, 10, 10_000}, {10, 30, maxLockedChangeCount + 1}, {30, 100, 3}}, actual)
 }

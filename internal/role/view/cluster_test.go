@@ -153,7 +153,8 @@ func runCluster(t *testing.T, seed uint64, configYAML string, test func(t *testi
 
 func (c *testCluster) startUpstream(name string) *fakeUpstream {
 	u := &fakeUpstream{testCluster: c, env: c.NewEnvironment(name), tracker: freshness.NewTracker(1)}
-	serving.RegisterReadService(u.env, streaming.NewPublisher(u.env, func(*stream.Request) (stream.Feed, error) { return u, nil }), nil)
+	serving.RegisterReadService(u.env,
+		streaming.NewPublisher(u.env, func(*stream.Request) (stream.Feed, error) { return u, nil }), nil)
 	u.stop = testenv.Serve(c.T, u.env)
 	return u
 }

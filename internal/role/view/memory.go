@@ -22,7 +22,8 @@ const (
 )
 
 const (
-	// A view moves to disk beyond defaultMaxResidentBytes, which a restart loads in about 3 s, or sooner if memory is short.
+	// A view moves to disk beyond defaultMaxResidentBytes, which a restart loads in about 3 s, or sooner if memory is
+	// short.
 	defaultMaxResidentBytes = 224 << 20
 	minDiskMemoryBytes      = 16 << 20
 	maxDiskMemoryBytes      = 4 << 30

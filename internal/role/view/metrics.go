@@ -67,7 +67,10 @@ func newViewMetrics(registerer prometheus.Registerer, logger *slog.Logger, viewN
 	m.rowErrors = addCollector(m, prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "freshpath_view_row_errors_total", Help: "Evaluations that gave no value.",
 	}, []string{"reason"}))
-	for _, reason := range []viewlang.Reason{viewlang.ReasonExpression, viewlang.ReasonKey, viewlang.ReasonRowSize, viewlang.ReasonInput, viewlang.ReasonDuplicateKey} {
+	for _, reason := range []viewlang.Reason{
+		viewlang.ReasonExpression, viewlang.ReasonKey, viewlang.ReasonRowSize, viewlang.ReasonInput,
+		viewlang.ReasonDuplicateKey,
+	} {
 		m.rowErrors.WithLabelValues(string(reason))
 	}
 	return m

@@ -106,7 +106,9 @@ func (p *persister) openDisk(disk *tiered.Disk) error {
 	return nil
 }
 
-func (p *persister) serveRecovered(pipeline *dataflow.Pipeline, position freshness.CommitIndex, lineage freshness.Lineage) {
+func (p *persister) serveRecovered(
+	pipeline *dataflow.Pipeline, position freshness.CommitIndex, lineage freshness.Lineage,
+) {
 	p.dataset.tracker.SetLineage(lineage)
 	p.dataset.replacePipeline(pipeline, position, pipeline.GetDisk() != nil)
 	p.dataset.tracker.Advance(position, freshness.Watermark{})

@@ -66,7 +66,9 @@ func TestLargeViewMovesToDisk(t *testing.T) {
 		require.False(t, a.getViewStatus("card").IsOnDisk)
 		require.False(t, a.getWorkers()["copy"].persister.directory.HasCheckpoint())
 
-		crashed := a.env.FileSystem.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+		crashed := a.env.FileSystem.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{
+			UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1)),
+		})
 		a.stop()
 		c.requireBlobOnDisk(c.startBuilder("a", crashed), 0)
 		c.requireBlobOnDisk(c.startBuilder("b", nil), 1)

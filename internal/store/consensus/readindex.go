@@ -92,8 +92,8 @@ func (n *Node) attachReadTerm(request *raftpb.Message) {
 	}
 }
 
-// answerConfirmedRead answers the request of the member id at once if the two are a quorum. Both were in this term after
-// the read had started, so no later leader had committed anything by then. It reports whether it has answered.
+// answerConfirmedRead answers the request of the member id at once if the two are a quorum. Both were in this term
+// after the read had started, so no later leader had committed anything by then. It reports whether it has answered.
 func (n *Node) answerConfirmedRead(id uint64, request *raftpb.Message) bool {
 	const maxVoterCount = 3
 	state := n.raft.BasicStatus()

@@ -21,7 +21,8 @@ const (
 	runRecordBytes = 64 << 10
 )
 
-// Sorter keeps a nil value apart from an empty one. Of the rows that one Writer has with one key, only the last is kept.
+// Sorter keeps a nil value apart from an empty one. Of the rows that one Writer has with one key, only the last is
+// kept.
 type Sorter struct {
 	fileSystem vfs.FS
 	directory  string

@@ -20,7 +20,9 @@ const (
 // writeChunks gives dense ranges, such as those of a sorted feed, tables of their own. Pebble places those below
 // level 0, or compacts them with few others. One table with the position key would overlap every row before the feed's
 // (journal/sorted-loads.md). estimateBytes returns the size of the stored rows from start through end.
-func writeChunks(writer *tableWriter, changes *sortedChanges, estimateBytes func(start, end []byte) (uint64, error)) error {
+func writeChunks(
+	writer *tableWriter, changes *sortedChanges, estimateBytes func(start, end []byte) (uint64, error),
+) error {
 	var chunk []change.Change
 	// denseEnd is the last key of the open table if that is dense, and otherwise nil.
 	var denseEnd []byte

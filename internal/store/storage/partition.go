@@ -63,7 +63,9 @@ func (s *readState) visitRecentRows(
 func (s *readState) visitStoredRows(
 	prefix []byte, recentKeys map[string]bool, visit func(key, value []byte, version freshness.CommitIndex) bool,
 ) error {
-	iterator, err := s.tables.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: keyspace.ComputePrefixEnd(prefix)})
+	iterator, err := s.tables.NewIter(&pebble.IterOptions{
+		LowerBound: prefix, UpperBound: keyspace.ComputePrefixEnd(prefix),
+	})
 	if err != nil {
 		return err
 	}

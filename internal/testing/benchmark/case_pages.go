@@ -91,7 +91,8 @@ func (c *pagesCase) Run(ctx context.Context, h *Harness) error {
 			return err
 		}
 		for i, measured := range contenders {
-			h.printRow(strconv.Itoa(rowCount), measured.name, results[i].format(1, 0), results[i].divideBy(results[0]).format(1, 2),
+			h.printRow(strconv.Itoa(rowCount), measured.name, results[i].format(1, 0),
+				results[i].divideBy(results[0]).format(1, 2),
 				results[i].divideBy(results[1]).format(1, 1), clientTimes[i].format(1, 1))
 		}
 	}

@@ -71,7 +71,8 @@ func (l *latencyLog) restart() (earlier *hdrhistogram.Histogram) {
 func runAtRate(ctx context.Context, rate int, request func(scheduledAt time.Time)) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for due := time.Now(); rate > 0 && watch.Sleep(ctx, time.Until(due)); due = due.Add(time.Second / time.Duration(rate)) {
+	due := time.Now()
+	for ; rate > 0 && watch.Sleep(ctx, time.Until(due)); due = due.Add(time.Second / time.Duration(rate)) {
 		scheduledAt := due
 		requests.Go(func() { request(scheduledAt) })
 	}

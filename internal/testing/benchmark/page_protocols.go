@@ -96,7 +96,8 @@ func (c *connection) skipLines(count int) (err error) {
 }
 
 func (c *connection) readHTTPPage(aisle string, rowCount int, visit func([]byte)) error {
-	c.request = fmt.Appendf(c.request[:0], "GET /v1/ranges/%s?limit=%d HTTP/1.1\r\nHost: localhost\r\n\r\n", aisle, rowCount)
+	c.request = fmt.Appendf(c.request[:0], "GET /v1/ranges/%s?limit=%d HTTP/1.1\r\nHost: localhost\r\n\r\n",
+		aisle, rowCount)
 	if _, err := c.Write(c.request); err != nil {
 		return err
 	}
@@ -122,7 +123,8 @@ func newClientContender(client *freshpath.Client) func(context.Context) (pageFun
 	}
 }
 
-// connectPageQuery prepares a statement with the limit of its first call, so that PostgreSQL keeps its plan, and takes binary results.
+// connectPageQuery prepares a statement with the limit of its first call, so that PostgreSQL keeps its plan, and
+// takes binary results.
 func (s *server) connectPageQuery(ctx context.Context) (pageFunction, error) {
 	conn, err := pgconn.Connect(ctx, s.address+"?plan_cache_mode=force_generic_plan")
 	if err != nil {

@@ -59,7 +59,9 @@ func (h *Harness) startPostgres(ctx context.Context, cores coreSet) (*server, er
 		_ = command.Process.Signal(syscall.SIGQUIT)
 		_ = command.Wait()
 	})
-	s := &server{name: namePostgres, pid: command.Process.Pid, address: fmt.Sprintf("postgres://postgres@127.0.0.1:%d", port)}
+	s := &server{
+		name: namePostgres, pid: command.Process.Pid, address: fmt.Sprintf("postgres://postgres@127.0.0.1:%d", port),
+	}
 	for deadline := time.Now().Add(startTimeout); watch.Sleep(ctx, 20*time.Millisecond); {
 		conn, err := pgx.Connect(ctx, s.address)
 		if err == nil {

@@ -104,7 +104,8 @@ func (l *laneChecker) checkPage(read *sessionRecord) {
 	previous := page.PreviousKey
 	for i, key := range page.keys {
 		if !strings.HasPrefix(key, page.Prefix) || previous != "" && !page.precedes(previous, key) {
-			l.reportAnswer(RuleState, read, &read.answers[1+i], "the page of prefix=%s has it after key=%q", page.Prefix, previous)
+			l.reportAnswer(RuleState, read, &read.answers[1+i], "the page of prefix=%s has it after key=%q",
+				page.Prefix, previous)
 			return
 		}
 		previous = key

@@ -45,7 +45,9 @@ func runRebuild(r *run) {
 		r.reportValue("time until both have caught up, from 10 s after the slowdown", float64(r.waitUntilCurrent(names...)), formatLatency)
 	})
 	r.expectFresh("rebuild", rebuilding.Interval, pathOrders, pathPrices)
-	r.expectAtMost("snapshots that the replica fetched", rebuilding.computeGrowth(metricSnapshots, roleSource)+rebuilding.computeGrowth(metricSnapshots, string(topology.RoleReplica)), 1, formatCount)
+	snapshotCount := rebuilding.computeGrowth(metricSnapshots, roleSource) +
+		rebuilding.computeGrowth(metricSnapshots, string(topology.RoleReplica))
+	r.expectAtMost("snapshots that the replica fetched", snapshotCount, 1, formatCount)
 	for _, role := range []string{roleSource, string(topology.RoleReplica)} {
 		r.expectAtMost(role+": fullest disk", max(slowed.diskBytes[role], converging.diskBytes[role]), float64(r.scenario.setup.computeDiskBytes(&r.options)), formatBytes)
 	}

@@ -33,7 +33,9 @@ func runSlowCacheMachine(r *run) {
 		var later *phase
 		whole := r.measure(func() {
 			for _, n := range caches {
-				r.inject(localcluster.Action{Kind: localcluster.ActionSlow, Nodes: n.Name, Fraction: min(max(share*usedCores, 0.02), 1)})
+				r.inject(localcluster.Action{
+					Kind: localcluster.ActionSlow, Nodes: n.Name, Fraction: min(max(share*usedCores, 0.02), 1),
+				})
 			}
 			r.sleep(diversionDelay)
 			later = r.measureFor(r.getDuration(10 * time.Second))
@@ -43,7 +45,8 @@ func runSlowCacheMachine(r *run) {
 		r.reportValue(label+": keys read in other regions", r.computeRemoteShare(later), formatShare)
 		r.heal()
 		r.sleep(7 * time.Second)
-		r.expectAtMost(label+", 7 s after: keys read in other regions", r.computeRemoteShare(r.measureFor(time.Second)), 0.01, formatShare)
+		r.expectAtMost(label+", 7 s after: keys read in other regions",
+			r.computeRemoteShare(r.measureFor(time.Second)), 0.01, formatShare)
 	}
 }
 
@@ -82,8 +85,10 @@ func runOverloadByPath(r *run) {
 	r.setRates(scaleRates(capacity, 2))
 	overload := r.measureFor(r.getDuration(20 * time.Second))
 	r.expectFresh("twice the capacity", overload.Interval, pathOrders)
-	r.expectAtLeast("twice the capacity: goodput / peak", overload.ComputeRate(overload.Reads.FreshCount)/peakGoodput, 0.9, formatShare)
-	r.reportValue("twice the capacity: never sent by the generator", overload.Reads.ComputeShare(overload.Reads.DroppedCount), formatShare)
+	r.expectAtLeast("twice the capacity: goodput / peak",
+		overload.ComputeRate(overload.Reads.FreshCount)/peakGoodput, 0.9, formatShare)
+	r.reportValue("twice the capacity: never sent by the generator",
+		overload.Reads.ComputeShare(overload.Reads.DroppedCount), formatShare)
 	r.expectWithin("twice the capacity: answered p99", overload.Reads.AnsweredP99, 50*time.Millisecond)
 	r.setRates(scaleRates(capacity, 0.5))
 	r.sleep(2 * time.Second)

@@ -57,7 +57,8 @@ func (r *run) countSubscribers(name string) float64 {
 // runSlowGateway slows a gateway of each region in turn. Its caches must leave it, and return afterwards.
 func runSlowGateway(r *run) {
 	calm := r.measureCalm()
-	r.reportValue("calm: read after an own write, p99", float64(calm.FindSeries(workload.SeriesOwnRead).P99), formatLatency)
+	r.reportValue("calm: read after an own write, p99", float64(calm.FindSeries(workload.SeriesOwnRead).P99),
+		formatLatency)
 	for regionIndex, slowdown := range r.listSlowdowns() {
 		name := r.findBusiestNode(topology.RoleGateway, regions[regionIndex])
 		r.reportValue(name+": subscribers before", r.countSubscribers(name), formatCount)
@@ -70,7 +71,8 @@ func runSlowGateway(r *run) {
 		r.expectTargetFreshShare(label, slow.Interval)
 		local := slow.window.Summarize(regionIndex)
 		r.expectRatio(label+": read p99", local.Reads.P99, calm.window.Summarize(regionIndex).Reads.P99, 2)
-		r.reportValue(label+": read after an own write, p99", float64(local.FindSeries(workload.SeriesOwnRead).P99), formatLatency)
+		r.reportValue(label+": read after an own write, p99", float64(local.FindSeries(workload.SeriesOwnRead).P99),
+			formatLatency)
 	}
 }
 
@@ -135,7 +137,8 @@ func runUnreachableFloor(r *run) {
 	r.measureCalm()
 	leaderRegion, regionIndex := r.findLeader().Region, r.findFollowerRegionIndex()
 	connect := func(region string) *redis.Client {
-		return redis.NewClient(&redis.Options{Addr: r.cluster.GetManifest().SelectNodes(topology.RoleCache, region)[0].RESPAddress})
+		return redis.NewClient(
+			&redis.Options{Addr: r.cluster.GetManifest().SelectNodes(topology.RoleCache, region)[0].RESPAddress})
 	}
 	writer, reader := connect(leaderRegion), connect(regions[regionIndex])
 	defer func() { r.require(errors.Join(writer.Close(), reader.Close())) }()
@@ -204,8 +207,10 @@ func runBulkLoad(r *run) {
 			r.fail(errors.Join(fmt.Errorf("the bulk load has ended early: %s", output), err))
 		}
 	})
-	r.reportValue("bulk transactions/s", loading.ComputeRate(getPosition()-startPosition-loading.Writes.FreshCount), formatCount)
+	r.reportValue("bulk transactions/s", loading.ComputeRate(getPosition()-startPosition-loading.Writes.FreshCount),
+		formatCount)
 	r.expectTargetFreshShare("bulk load", loading.Interval)
-	r.expectRatio("checkout p99", loading.FindSeries(workload.SeriesCheckout).P99, calm.FindSeries(workload.SeriesCheckout).P99, 2)
+	r.expectRatio("checkout p99", loading.FindSeries(workload.SeriesCheckout).P99,
+		calm.FindSeries(workload.SeriesCheckout).P99, 2)
 	r.reportValue("bulk load: slowest commit", float64(loading.Writes.MaxLatency), formatLatency)
 }

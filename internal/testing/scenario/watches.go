@@ -30,10 +30,21 @@ func runWatches(r *run) {
 		apply func()
 	}{
 		{"no fault", hold},
-		{"caches killed", func() { r.apply(localcluster.ActionKill, caches); hold(); r.apply(localcluster.ActionRestart, caches) }},
-		{"caches paused", func() { r.apply(localcluster.ActionPause, caches); hold(); r.apply(localcluster.ActionResume, caches) }},
+		{"caches killed", func() {
+			r.apply(localcluster.ActionKill, caches)
+			hold()
+			r.apply(localcluster.ActionRestart, caches)
+		}},
+		{"caches paused", func() {
+			r.apply(localcluster.ActionPause, caches)
+			hold()
+			r.apply(localcluster.ActionResume, caches)
+		}},
 		{"caches cut off", func() { r.isolate(caches); hold(); r.heal() }},
-		{"a builder and a gateway restarted", func() { r.apply(localcluster.ActionRestart, "view-r1-0", "gateway-r1-0"); hold() }},
+		{"a builder and a gateway restarted", func() {
+			r.apply(localcluster.ActionRestart, "view-r1-0", "gateway-r1-0")
+			hold()
+		}},
 		{"a split", func() {
 			document, err := fleet.FetchDocument(r.ctx, []string{r.findLeader().HTTPAddress})
 			if r.require(err); err == nil {

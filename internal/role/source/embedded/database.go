@@ -57,7 +57,9 @@ func Open(env *environment.Environment) (*Database, error) {
 	}
 	d := &Database{
 		Store: store, env: env, proposerID: max(1, rand.Uint64()),
-		proposals:  proposalQueue{wakeups: make(chan struct{}, 1), pauseEnds: make(chan struct{}, 1), proposed: map[uint64]*proposal{}},
+		proposals: proposalQueue{
+			wakeups: make(chan struct{}, 1), pauseEnds: make(chan struct{}, 1), proposed: map[uint64]*proposal{},
+		},
 		watermarks: watermarkQueue{tracker: store.GetTracker()},
 	}
 	d.machine.store, d.machine.onStarted = store, d.latencies.recordApplyStart

@@ -44,7 +44,9 @@ func mountSmallDisk(t *testing.T) string {
 
 func commitValue(t *testing.T, database *Database, session uint64, key, value string) {
 	request, replies := newSet(key, value), make(chan write.Reply, 1)
-	batch := write.Batch{Session: session, Number: 1, FirstPending: 1, Requests: codec.AppendBytes(nil, request.AppendTo(nil))}
+	batch := write.Batch{
+		Session: session, Number: 1, FirstPending: 1, Requests: codec.AppendBytes(nil, request.AppendTo(nil)),
+	}
 	database.CommitBatch(batch.AppendTo(nil), func(reply write.Reply) { replies <- reply })
 	require.Equal(t, commit.OutcomeCommitted, decodeResults(t, <-replies)[0].Outcome)
 }

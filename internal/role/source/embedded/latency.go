@@ -76,6 +76,7 @@ func (e *latencyEstimator) recordProposal(createdAt time.Time) {
 
 func (e *latencyEstimator) getLatencies() write.Latencies {
 	quorumLatency := time.Duration(e.quorumLatency.Load())
-	base := min(max(quorumLatency, time.Duration(e.idleLatency.Load())), quorumLatency+write.ComputeGroupingDelay(quorumLatency)/2+maxDiskLatency)
+	base := min(max(quorumLatency, time.Duration(e.idleLatency.Load())),
+		quorumLatency+write.ComputeGroupingDelay(quorumLatency)/2+maxDiskLatency)
 	return write.Latencies{Base: base, LogDelay: max(0, time.Duration(e.peakLatency.Load())-base)}
 }

@@ -205,7 +205,8 @@ func TestStateMachineMatchesModel(t *testing.T) {
 					expectedResults = append(expectedResults, expected.executeRequest(requests[i]))
 				}
 				number++
-				entries = append(entries, encodeEntry(expireThrough, write.Batch{Session: 1, Number: number, FirstPending: number, KnownIndex: start}, requests...))
+				entries = append(entries, encodeEntry(expireThrough,
+					write.Batch{Session: 1, Number: number, FirstPending: number, KnownIndex: start}, requests...))
 				expected.position = max(expected.position, start+1)
 			}
 			require.Equal(t, expectedResults, decodeResults(t, machine.applyData(entries...)...))
@@ -349,7 +350,8 @@ func TestTimelineWithholdsExpiry(t *testing.T) {
 		if expired == 0 {
 			require.Less(t, time.Duration(tick)*freshness.WatermarkInterval, retention)
 		} else {
-			require.InDelta(t, retention+sampleInterval/2, time.Duration(tick+1-expired)*freshness.WatermarkInterval, float64(sampleInterval/2))
+			require.InDelta(t, retention+sampleInterval/2, time.Duration(tick+1-expired)*freshness.WatermarkInterval,
+				float64(sampleInterval/2))
 		}
 		require.LessOrEqual(t, len(history.samples), int(retention/sampleInterval)+1)
 	}
@@ -403,7 +405,8 @@ func BenchmarkApply(b *testing.B) {
 					}
 				}
 				number := uint64(len(entries) + 1)
-				entries = append(entries, encodeEntry(0, write.Batch{Session: 1, Number: number, FirstPending: number}, requests...))
+				entries = append(entries,
+					encodeEntry(0, write.Batch{Session: 1, Number: number, FirstPending: number}, requests...))
 			}
 			b.ReportAllocs()
 			b.ResetTimer()

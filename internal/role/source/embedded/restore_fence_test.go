@@ -15,7 +15,9 @@ func TestOnlyTheCurrentRunCommitsDuringRestore(t *testing.T) {
 	defer func() { m.closeStore() }()
 	applyRequests := func(requests ...commit.Request) (outcomes []commit.Outcome) {
 		batchNumber++
-		for _, result := range decodeResults(t, m.applyData(encodeEntry(0, write.Batch{Session: 2, Number: batchNumber, FirstPending: batchNumber}, requests...))...) {
+		for _, result := range decodeResults(t,
+			m.applyData(encodeEntry(0, write.Batch{Session: 2, Number: batchNumber, FirstPending: batchNumber},
+				requests...))...) {
 			outcomes = append(outcomes, result.Outcome)
 		}
 		return outcomes

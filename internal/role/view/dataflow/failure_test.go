@@ -98,7 +98,8 @@ func TestBaseValueIsFailureOnlyOnPostgres(t *testing.T) {
 		h := newHarness(configuration.FindTable([]byte("card")).View, keyspace.AllSlots)
 		h.writeRows(t, 2, "price:a", "1", "stock:a", baseFailure)
 		require.Equal(t, expected, h.readRow("card:a"))
-		actual, found := h.View.AppendRow(nil, []byte("card:a"), []viewlang.Input{{Value: []byte("1"), Version: 2}, {Value: []byte(baseFailure), Version: 2}})
+		actual, found := h.View.AppendRow(nil, []byte("card:a"),
+			[]viewlang.Input{{Value: []byte("1"), Version: 2}, {Value: []byte(baseFailure), Version: 2}})
 		require.True(t, found)
 		require.Equal(t, expected, string(actual))
 	}
@@ -119,7 +120,9 @@ views:
     members: {row: {details: {optional absent: any}, note: {absent: any}}}}
   counted:  {from: "price:<id>", key: "counted:<id>", aggregate: {n: count()}}
 `
-	columns := map[string]string{"id": "integer", "cents": "integer", "price": "integer", "details": "json", "note": "json"}
+	columns := map[string]string{
+		"id": "integer", "cents": "integer", "price": "integer", "details": "json", "note": "json",
+	}
 	configuration := parseWithColumns(t, columns, fmt.Sprintf(content, ""))
 	for name, isAffected := range map[string]bool{"selected": true, "filtered": true, "grouped": true, "joined": true, "above": true, "nested": false, "counted": false} {
 		h, key := newHarness(configuration.FindTable([]byte(name)).View, keyspace.AllSlots), name+":1"
@@ -136,8 +139,10 @@ views:
 		require.Equal(t, expected, h.readRow(key))
 	}
 
-	overDocuments := parseWithColumns(t, columns, fmt.Sprintf(content, ", value: details")).FindTable([]byte("selected")).View
-	overColumns, inputs := configuration.FindTable([]byte("selected")).View, []viewlang.Input{{Value: []byte("{}"), Version: 2}}
+	withDocuments := parseWithColumns(t, columns, fmt.Sprintf(content, ", value: details"))
+	overDocuments := withDocuments.FindTable([]byte("selected")).View
+	overColumns := configuration.FindTable([]byte("selected")).View
+	inputs := []viewlang.Input{{Value: []byte("{}"), Version: 2}}
 	require.NotEqual(t, overColumns.Fingerprint, overDocuments.Fingerprint)
 	actual, _ := overDocuments.AppendRow(nil, []byte("selected:1"), inputs)
 	require.Equal(t, `{"cents":null}`, string(actual))

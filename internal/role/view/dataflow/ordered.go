@@ -100,7 +100,8 @@ func (s *stage) countGroupMember(fromKey []byte, previous, current viewlang.Cont
 	fails := current.GetExtent() != viewlang.ExtentNotFailed
 	previousKey, previousTerms := previous.Split()
 	currentKey, currentTerms := current.Split()
-	changesGroup := !bytes.Equal(previousKey, currentKey) || !bytes.Equal(previousTerms.Boundaries, currentTerms.Boundaries)
+	changesGroup := !bytes.Equal(previousKey, currentKey) ||
+		!bytes.Equal(previousTerms.Boundaries, currentTerms.Boundaries)
 	countsHealthyRows := s.view.HasAmbiguousKeys() && (hasFailed || fails || changesGroup)
 	if hasFailed || countsHealthyRows {
 		s.groups.addDelta(fromKey, previous, true)
@@ -110,8 +111,8 @@ func (s *stage) countGroupMember(fromKey []byte, previous, current viewlang.Cont
 	}
 }
 
-// replaceGroupFailure takes two different failures, of which one can be empty. A failure covers rows at any position, so
-// no change can announce it.
+// replaceGroupFailure takes two different failures, of which one can be empty. A failure covers rows at any position,
+// so no change can announce it.
 func (s *stage) replaceGroupFailure(index freshness.CommitIndex, groupKey, previous, current []byte) {
 	s.orderedWrites.addWrite(s.ordered, index, keyspace.AppendGroupPrefix(nil, groupKey), current)
 	if len(previous) == 0 || len(current) == 0 {

@@ -39,10 +39,13 @@ type harness struct {
 }
 
 func newHarness(view *config.View, slots keyspace.SlotRange) *harness {
-	h := &harness{subscriberRows: map[string]string{}, lastOutputs: map[string]string{}, errorCounts: map[viewlang.Reason]int{}}
-	h.Pipeline = dataflow.New(dataflow.Options{View: view, Slots: slots, Index: 1, ReportError: func(_ []byte, rowError *viewlang.RowError) {
-		h.errorCounts[rowError.Reason]++
-	}})
+	h := &harness{
+		subscriberRows: map[string]string{}, lastOutputs: map[string]string{}, errorCounts: map[viewlang.Reason]int{},
+	}
+	h.Pipeline = dataflow.New(dataflow.Options{View: view, Slots: slots, Index: 1,
+		ReportError: func(_ []byte, rowError *viewlang.RowError) {
+			h.errorCounts[rowError.Reason]++
+		}})
 	h.takeCheckpoint(1)
 	return h
 }
@@ -256,7 +259,8 @@ func TestComputeRowMatchesEvaluationFromScratch(t *testing.T) {
 			var inputs []viewlang.Input
 			for i := range 1 + len(table.View.Joins) {
 				inputKey, _ := table.View.AppendInputKey(nil, outputKey, i)
-				inputs = append(inputs, viewlang.Input{Value: []byte(state[string(inputKey)].Value), Version: state[string(inputKey)].Version})
+				inputs = append(inputs,
+					viewlang.Input{Value: []byte(state[string(inputKey)].Value), Version: state[string(inputKey)].Version})
 			}
 			value, found := table.View.AppendRow(nil, outputKey, inputs)
 			require.Equal(t, expected[string(outputKey)], string(value), "key=%q", outputKey)

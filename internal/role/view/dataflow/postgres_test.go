@@ -17,7 +17,9 @@ import (
 func parseWithColumns(t *testing.T, columnTypes map[string]string, content string) *config.Config {
 	untyped, tables := viewtest.ParseConfig(t, content), map[string]viewlang.Table{}
 	for _, mapping := range untyped.Postgres.Tables {
-		table := viewlang.Table{From: mapping.From, KeyLiterals: mapping.KeyLiterals, IsSingleValue: mapping.ValueColumn != ""}
+		table := viewlang.Table{
+			From: mapping.From, KeyLiterals: mapping.KeyLiterals, IsSingleValue: mapping.ValueColumn != "",
+		}
 		for _, name := range mapping.KeyColumns {
 			table.KeyColumns = append(table.KeyColumns, viewlang.Column{Name: name, Type: columnTypes[name]})
 		}

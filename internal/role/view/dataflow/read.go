@@ -87,7 +87,8 @@ func (t *stageTables) convertRow(buffer *[]byte, row rowtable.Row) (outputKey, v
 	default:
 		evaluator := t.view.AcquireEvaluator()
 		defer t.view.ReleaseEvaluator(evaluator)
-		*buffer, _ = evaluator.Evaluate((*buffer)[:0], row.Key, viewlang.Input{Value: row.Value, Version: row.Version}, func(_ int, key []byte) viewlang.Input {
+		input := viewlang.Input{Value: row.Value, Version: row.Version}
+		*buffer, _ = evaluator.Evaluate((*buffer)[:0], row.Key, input, func(_ int, key []byte) viewlang.Input {
 			joined := t.getInput(key)
 			version = max(version, joined.Version)
 			if joined.Version == 0 {

@@ -247,7 +247,8 @@ func computeOnCache(view *config.View, state viewtest.State, key string) string 
 	var inputs []viewlang.Input
 	for i := range 1 + len(view.Joins) {
 		inputKey, _ := view.AppendInputKey(nil, []byte(key), i)
-		inputs = append(inputs, viewlang.Input{Value: []byte(state[string(inputKey)].Value), Version: state[string(inputKey)].Version})
+		inputs = append(inputs,
+			viewlang.Input{Value: []byte(state[string(inputKey)].Value), Version: state[string(inputKey)].Version})
 	}
 	value, _ := view.AppendRow(nil, []byte(key), inputs)
 	return string(value)

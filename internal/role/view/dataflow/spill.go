@@ -51,8 +51,8 @@ func (p *Pipeline) GetTableBytes() (byteCount int) {
 	return byteCount
 }
 
-// WriteTables begins a spill, which the caller completes with disk.Commit and SetDisk. It counts as a read, and must not
-// be called during ApplyChanges. If the Pipeline has a disk, every Snapshot becomes invalid.
+// WriteTables begins a spill, which the caller completes with disk.Commit and SetDisk. It counts as a read, and must
+// not be called during ApplyChanges. If the Pipeline has a disk, every Snapshot becomes invalid.
 func (p *Pipeline) WriteTables(disk *tiered.Disk) {
 	for _, t := range p.tables {
 		t.WriteTo(disk)

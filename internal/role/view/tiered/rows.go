@@ -116,7 +116,8 @@ func (r *Rows) All() iter.Seq[rowtable.Row] {
 	}
 }
 
-// Clone returns a read-only copy, which may be read while r is written. If r has a Disk, it is valid until the next WriteTo.
+// Clone returns a read-only copy, which may be read while r is written. If r has a Disk, it is valid until the next
+// WriteTo.
 func (r *Rows) Clone() *Rows {
 	clone := *r
 	clone.memory = r.memory.Clone()
@@ -158,7 +159,8 @@ func (d *Disk) WarmCache(ctx context.Context) {
 	// The next read of the view finds any failure of the store.
 	_ = d.store.ScanPrefix([]byte{rowsMarker}, func(key, value []byte, _ freshness.CommitIndex) bool {
 		keyBytes = append(keyBytes, key...)
-		keys, remainingBytes = append(keys, keyBytes[len(keyBytes)-len(key):]), remainingBytes-cachedRowBytes-len(key)-len(value)
+		keys = append(keys, keyBytes[len(keyBytes)-len(key):])
+		remainingBytes -= cachedRowBytes + len(key) + len(value)
 		if len(keys) < warmedBatchLength {
 			return true
 		}
