@@ -10,12 +10,13 @@ from harness.local_cluster import LocalCluster
 from harness.settings import IS_CONTROL
 from harness.volatile import list_volatile_directories
 from harness.waiting import wait_until
+from harness.workspace import Workspace
 
 CACHE, REPLICA, KEY = "cache-r1-0", "replica-r1-0", "stock:a"
 CONFIG = "paths:\n  stock_levels: {tables: [stock], budget: 1s, policy: degrade, max_stale: 8s}\n"
 
 
-def reproduce_bug(workspace, loses_watermarks):
+def reproduce_bug(workspace: Workspace, loses_watermarks: bool) -> tuple[bool, str]:
     with LocalCluster(
         workspace, "--faults --regions 1 --sources 1 --replicas 1 --caches 2 --views 0", CONFIG
     ) as cluster:
