@@ -24,7 +24,9 @@ function findMedian(values: number[]): number {
   return values.sort((a, b) => a - b)[values.length >> 1];
 }
 
-async function printComparison(name: string, readBare: () => Promise<unknown>, readSession: typeof readBare): Promise<void> {
+async function printComparison(
+  name: string, readBare: () => Promise<unknown>, readSession: typeof readBare,
+): Promise<void> {
   const rounds: number[][] = [];
   for (let round = -warmupRoundCount; round < roundCount; round++) {
     rounds.push([await measureMicroseconds(readBare), await measureMicroseconds(readSession)]);

@@ -43,7 +43,11 @@ function throwTranslatedError(error: Error): never {
 
 /** Refuses a lone surrogate, which would be encoded as U+FFFD, like every other. */
 export function checkText(name: string, text: string): void {
-  if (!text.isWellFormed()) throw new InvalidError(`${name}=${JSON.stringify(text.slice(0, 80))} has a lone surrogate, expected well-formed Unicode`);
+  if (!text.isWellFormed()) {
+    throw new InvalidError(
+      `${name}=${JSON.stringify(text.slice(0, 80))} has a lone surrogate, expected well-formed Unicode`,
+    );
+  }
 }
 
 export function getTableName(key: string): string {
@@ -151,7 +155,9 @@ export class Connection {
   /** Returns the table of each key, if loadDescription would return description and every key is valid. */
   findTables(description: Description, keys: readonly string[]): Table[] | undefined {
     const known = this.#known;
-    if (known?.description !== description || performance.now() - known.fetchedAt >= refreshIntervalMs) return undefined;
+    if (known?.description !== description || performance.now() - known.fetchedAt >= refreshIntervalMs) {
+      return undefined;
+    }
     const tables = [];
     for (const key of keys) {
       const table = known.tables.get(getTableName(key));

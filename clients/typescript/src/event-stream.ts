@@ -29,7 +29,8 @@ export interface FailureFields {
 export const replyTimeoutMs = 3500;
 
 export function checkHttpOptions({ urls, token = "" }: HttpOptions): void {
-  if (!Array.isArray(urls) || urls.length === 0 || !urls.every((url: string) => /^https?:\/\//.test(url) && URL.canParse(url))) {
+  if (!Array.isArray(urls) || urls.length === 0 ||
+    !urls.every((url: string) => /^https?:\/\//.test(url) && URL.canParse(url))) {
     throw new InvalidError(`urls=${JSON.stringify(urls)}: expected at least one, each as http://HOST:PORT or https://`);
   }
   if (!/^[ -~]*$/.test(token)) throw new InvalidError("token is not one line of text");
@@ -68,7 +69,9 @@ export async function sendRequest(
 function parseData(data: string): unknown {
   const fields = JSON.parse(data) as Record<string, unknown>;
   for (const name of ["version", "as_of"]) {
-    if ((fields[name] as number) > Number.MAX_SAFE_INTEGER) fields[name] = BigInt(new RegExp(`"${name}":(\\d+)`).exec(data)![1]);
+    if ((fields[name] as number) > Number.MAX_SAFE_INTEGER) {
+      fields[name] = BigInt(new RegExp(`"${name}":(\\d+)`).exec(data)![1]);
+    }
   }
   return fields;
 }
@@ -83,7 +86,8 @@ export async function* readEvents(reply: http.IncomingMessage): AsyncGenerator<[
     unparsed = events.pop()!;
     yield events.flatMap((event): [string, unknown][] => {
       const lines = event.split("\n");
-      const [name, data] = ["event: ", "data: "].map((start) => lines.find((line) => line.startsWith(start))?.slice(start.length));
+      const [name, data] = ["event: ", "data: "]
+        .map((start) => lines.find((line) => line.startsWith(start))?.slice(start.length));
       return name && data ? [[name, parseData(data)]] : [];
     });
   }

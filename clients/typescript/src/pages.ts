@@ -29,7 +29,9 @@ export function decodePage({ value, asOf, ageMs, ttlMs, isDegraded }: Result): P
     const valueOffset = offset + headers.getUint32(header, true);
     const key = packed.toString("utf8", offset, valueOffset);
     offset = valueOffset + headers.getUint32(header + valueLengthOffset, true);
-    rows.push({ key, value: packed.subarray(valueOffset, offset), version: readIndex(headers, header + versionOffset) });
+    rows.push({
+      key, value: packed.subarray(valueOffset, offset), version: readIndex(headers, header + versionOffset),
+    });
   }
   return { rows, nextCursor: packed.toString("latin1", offset) || null, asOf, ageMs, ttlMs, isDegraded };
 }

@@ -130,16 +130,24 @@ export class Session {
    */
   async *watch({ keys = [], prefixes = [], budgetMs, signal }: WatchOptions): AsyncGenerator<State | StaleError, void> {
     const { http } = this.connection;
-    if (!http) throw new InvalidError('a watch needs the option http of the Client, such as { urls: ["http://HOST:7002"] }');
+    if (!http) {
+      throw new InvalidError('a watch needs the option http of the Client, such as { urls: ["http://HOST:7002"] }');
+    }
     const description = await this.#loadDescription([...keys, ...prefixes]);
     const paths = new Set([...keys, ...prefixes].map((target) => getTable(description, target).path));
     const query = new URLSearchParams(budgetMs === undefined ? {} : { budget_ms: String(budgetMs) });
     keys.forEach((key) => query.append("key", key));
     prefixes.forEach((prefix) => query.append("prefix", prefix));
     // Any written table can have become an input of a target since the description.
-    const floors = [...this.state.floors].filter(([name]) => paths.has(name) || name === allPaths || name.startsWith(writeFloorPrefix));
-    const watch = new Watch(http, query.toString(), findHighestIndex(floors.map(([, index]) => index)), description.max_drift);
-    yield* watch.iterateItems((asOf) => paths.forEach((path) => this.#raisePathFloor(path, BigInt(asOf), description)), signal);
+    const floors = [...this.state.floors]
+      .filter(([name]) => paths.has(name) || name === allPaths || name.startsWith(writeFloorPrefix));
+    const watch = new Watch(
+      http, query.toString(), findHighestIndex(floors.map(([, index]) => index)), description.max_drift,
+    );
+    yield* watch.iterateItems(
+      (asOf) => paths.forEach((path) => this.#raisePathFloor(path, BigInt(asOf), description)),
+      signal,
+    );
   }
 
   async #callRead(
@@ -185,7 +193,10 @@ export class Session {
     reply: ReadReply | undefined,
     measureMs: () => number,
   ): (Result | StaleError)[] {
-    if (!reply) return keys.map((key) => new StaleError(`key=${JSON.stringify(key)}: no reply within timeoutMs=${readTimeoutMs}`, "deadline_exceeded"));
+    if (!reply) {
+      return keys.map((key) =>
+        new StaleError(`key=${JSON.stringify(key)}: no reply within timeoutMs=${readTimeoutMs}`, "deadline_exceeded"));
+    }
     const labels = findLabels(keys, reply);
     if (!labels) return listShedResults(keys, reply);
     for (const path of paths) {

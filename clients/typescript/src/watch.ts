@@ -3,7 +3,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { waitWithTimeout } from "./connection.js";
 import { InvalidError, StaleError, UnauthorizedError, type RefusalCode } from "./errors.js";
-import { convertFailure, readEvents, replyTimeoutMs, sendRequest, type FailureFields, type HttpOptions } from "./event-stream.js";
+import {
+  convertFailure, readEvents, replyTimeoutMs, sendRequest, type FailureFields, type HttpOptions,
+} from "./event-stream.js";
 import type { CommitIndex } from "./indexes.js";
 import type { Row } from "./pages.js";
 import { Watermark, type ClockReading, type Label, type WatermarkFields } from "./watermarks.js";
@@ -93,7 +95,9 @@ export class Watch {
     private readonly maxDrift: number,
   ) {}
 
-  async *iterateItems(raiseFloors: (asOf: CommitIndex) => void, signal?: AbortSignal): AsyncGenerator<State | StaleError, void> {
+  async *iterateItems(
+    raiseFloors: (asOf: CommitIndex) => void, signal?: AbortSignal,
+  ): AsyncGenerator<State | StaleError, void> {
     const stop = (): void => this.#stopped.abort();
     signal?.throwIfAborted();
     signal?.addEventListener("abort", stop);
@@ -114,7 +118,9 @@ export class Watch {
         const wasRefused = expiresAt === Infinity;
         expiresAt = state ? performance.now() + this.#latest!.computeLifetimeMs(state) * (1 - this.maxDrift) : Infinity;
         if (state) yield state;
-        else if (!wasRefused) yield new StaleError(`the watch has no state in its budget: ${this.#refusal.message}`, this.#refusal.code);
+        else if (!wasRefused) {
+          yield new StaleError(`the watch has no state in its budget: ${this.#refusal.message}`, this.#refusal.code);
+        }
       }
     } finally {
       signal?.removeEventListener("abort", stop);
@@ -130,7 +136,9 @@ export class Watch {
   #buildState(raiseFloors: (asOf: CommitIndex) => void): State | undefined {
     if (!this.#latest?.measureLabel()) return undefined;
     const removed = this.#received.replacesAll ? [...this.#rows.keys()].map((key): [string, null] => [key, null]) : [];
-    const changes = new Map([...new Map([...removed, ...this.#received])].filter(([key, row]) => !isSameRow(row, this.#rows.get(key))));
+    const changes = new Map(
+      [...new Map([...removed, ...this.#received])].filter(([key, row]) => !isSameRow(row, this.#rows.get(key))),
+    );
     raiseFloors(this.#latest.asOf);
     const label = this.#latest.measureLabel();
     if (!label) return undefined;
@@ -147,10 +155,12 @@ export class Watch {
     for (let attempt = 1, start = Math.floor(Math.random() * urls.length); !signal.aborted; attempt++) {
       const url = urls[(start + attempt) % urls.length].replace(/\/$/, "");
       try {
-        await this.#followStream(url, ...(await sendRequest(this.options, `${url}/v1/watch?${this.query}&after=${this.floor}`, signal)));
+        const watchUrl = `${url}/v1/watch?${this.query}&after=${this.floor}`;
+        await this.#followStream(url, ...(await sendRequest(this.options, watchUrl, signal)));
       } catch (error) {
         if (error instanceof InvalidError || error instanceof UnauthorizedError) throw error;
-        this.#refusal = error instanceof StaleError ? error : new StaleError(`url=${url}: ${String(error)}`, "unavailable");
+        this.#refusal =
+          error instanceof StaleError ? error : new StaleError(`url=${url}: ${String(error)}`, "unavailable");
       }
       if (attempt % urls.length === 0) await sleep(retryDelayMs, undefined, { signal });
     }
@@ -186,7 +196,9 @@ export class Watch {
   }
 
   /** Returns whether it is fresh by this process's clock. */
-  #acceptWatermark(fields: WatermarkFields & RefusalFields, pending: Changes, stream: ClockReading, probes: ClockReading[]): boolean {
+  #acceptWatermark(
+    fields: WatermarkFields & RefusalFields, pending: Changes, stream: ClockReading, probes: ClockReading[],
+  ): boolean {
     if (fields.status === "refused") {
       this.#refusal = new StaleError(fields.reason, fields.refusal_code);
       if (!this.#latest) this.#announceNews();

@@ -82,7 +82,8 @@ for (const { name, reply, max_stale_ms: maxStaleMs, round_trip_ms: roundTripMs, 
     const session = await createClient(() => {
       now += roundTripMs;
       const label = Buffer.alloc(41, reply.status);
-      [1, 1, reply.age_ms, reply.ttl_ms, maxStaleMs].forEach((field, i) => label.writeBigUInt64LE(BigInt(field), 1 + 8 * i));
+      [1, 1, reply.age_ms, reply.ttl_ms, maxStaleMs]
+        .forEach((field, i) => label.writeBigUInt64LE(BigInt(field), 1 + 8 * i));
       return Promise.resolve([Buffer.from("1"), label]);
     }).createSession();
     const [result] = await session.getMany(["stock:a"]);
@@ -101,7 +102,8 @@ for (const { name, prefix, packed, rows, next_cursor: nextCursor } of vectors.pa
     [1n, 9n, 0n, 60_000n, 0n].forEach((field, i) => label.writeBigUInt64LE(field, 1 + 8 * i));
     const session = await createClient(() => Promise.resolve([Buffer.from(packed, "hex"), label])).createSession();
     const page = await session.getRange(prefix);
-    const actual = page.rows.map(({ key, value, version }) => ({ key, value: String(value), version: String(version) }));
+    const actual = page.rows
+      .map(({ key, value, version }) => ({ key, value: String(value), version: String(version) }));
     assert.deepEqual([actual, page.nextCursor, page.asOf, session.getFloor("order_status")], [rows, nextCursor, 9, 9]);
   });
 }

@@ -13,7 +13,10 @@ import { Client, InvalidError, StaleError, type Session, type State } from "../s
 import { Watch } from "../src/watch.js";
 import { Watermark, type ClockReading, type WatermarkFields } from "../src/watermarks.js";
 
-const { FRESHPATH_TEST_ADDRESS: address = "", FRESHPATH_TEST_URLS: urlList = "", FRESHPATH_CA_FILE: caFile, FRESHPATH_TOKEN: token } = process.env;
+const {
+  FRESHPATH_TEST_ADDRESS: address = "", FRESHPATH_TEST_URLS: urlList = "",
+  FRESHPATH_CA_FILE: caFile, FRESHPATH_TOKEN: token,
+} = process.env;
 const tls = caFile ? { ca: readFileSync(caFile) } : undefined;
 const cacheUrls = urlList.split(",");
 
@@ -23,19 +26,29 @@ interface ClockFields {
   sent_at_ms: number;
 }
 
-const { watermarks } = JSON.parse(readFileSync(new URL("../../../testdata/watch_vectors.json", import.meta.url), "utf8")) as {
-  watermarks: { name: string; stream: ClockFields; probe?: ClockFields; watermark: WatermarkFields; received_at_ms: number; now_ms: number; expected: unknown }[];
+const { watermarks } = JSON.parse(
+  readFileSync(new URL("../../../testdata/watch_vectors.json", import.meta.url), "utf8"),
+) as {
+  watermarks: {
+    name: string; stream: ClockFields; probe?: ClockFields; watermark: WatermarkFields;
+    received_at_ms: number; now_ms: number; expected: unknown;
+  }[];
 };
 
 for (const vector of watermarks) {
   await test(`watermark: ${vector.name}`, () => {
     let nowMs = vector.received_at_ms;
-    const readClock = (fields: ClockFields): ClockReading => ({ clockId: fields.clock_id, clockMs: fields.clock_ms, measureMs: () => nowMs - fields.sent_at_ms });
-    const watermark = new Watermark(vector.watermark, readClock(vector.stream), vector.probe ? [readClock(vector.probe)] : [], 0.004);
+    const readClock = (fields: ClockFields): ClockReading =>
+      ({ clockId: fields.clock_id, clockMs: fields.clock_ms, measureMs: () => nowMs - fields.sent_at_ms });
+    const watermark = new Watermark(
+      vector.watermark, readClock(vector.stream), vector.probe ? [readClock(vector.probe)] : [], 0.004,
+    );
     nowMs = vector.now_ms;
     const label = watermark.measureLabel();
     const status = label?.isDegraded ? "degraded" : "fresh";
-    assert.deepEqual(label ? { status, age_ms: label.ageMs, ttl_ms: label.ttlMs } : { status: "refused" }, vector.expected);
+    assert.deepEqual(
+      label ? { status, age_ms: label.ageMs, ttl_ms: label.ttlMs } : { status: "refused" }, vector.expected,
+    );
   });
 }
 
@@ -97,7 +110,9 @@ await test("a watch notices silence and resumes", { timeout: 60_000 }, async (co
   }).listen(0, "127.0.0.1");
   context.after(() => proxy.close());
   await once(proxy, "listening");
-  const session = await createSession(context, [`${cache.protocol}//127.0.0.1:${(proxy.address() as AddressInfo).port}`]);
+  const session = await createSession(context, [
+    `${cache.protocol}//127.0.0.1:${(proxy.address() as AddressInfo).port}`,
+  ]);
   const prefix = `price:{${context.name}}:`;
   const [kept, removed, added] = ["a", "b", "c"].map((name) => prefix + name);
   await session.commit({ sets: { [kept]: "1", [removed]: "2" } });
@@ -107,9 +122,13 @@ await test("a watch notices silence and resumes", { timeout: 60_000 }, async (co
   isForwarding = false;
   upstreams.forEach((upstream) => upstream.unpipe());
   const version = await session.commit({ sets: { [added]: "3" }, deletes: [removed] });
-  for (let item = (await items.next()).value; !(item instanceof StaleError); item = (await items.next()).value) assert.ok(item && item.asOf < version);
+  for (let item = (await items.next()).value; !(item instanceof StaleError); item = (await items.next()).value) {
+    assert.ok(item && item.asOf < version);
+  }
   isForwarding = true;
   const state = await waitForChanges(items);
-  assert.deepEqual(Object.fromEntries(state.changes), { [removed]: null, [added]: { key: added, value: Buffer.from("3"), version } });
+  assert.deepEqual(Object.fromEntries(state.changes), {
+    [removed]: null, [added]: { key: added, value: Buffer.from("3"), version },
+  });
   assert.deepEqual([...state.rows.keys()].sort(), [kept, added]);
 });
