@@ -242,7 +242,7 @@ This is a model-labelled review, by a model that wrote none of these tests. Only
 
 | loosening | what it excuses |
 | --- | --- |
-| The late-return rule | A broken P2 if t is the recorded return, as in the brief; none if t is `MeasuredAt`, as in the documents. Take a price with a budget of 5 s that is overwritten at 2 ms and measured at 500 ms. A return at 5.1 s passes, which the earlier rule rejected. A return at 9.9 s passes both rules beside 10,000 other reads. The simulation checks every read at its return. |
+| The late-return rule | A broken P2 if t is the recorded return, as in the original requirements; none if t is `MeasuredAt`, as in the documents. Take a price with a budget of 5 s that is overwritten at 2 ms and measured at 500 ms. A return at 5.1 s passes, which the earlier rule rejected. A return at 9.9 s passes both rules beside 10,000 other reads. The simulation checks every read at its return. |
 | A card's previous version | A wrong version, but no wrong value or age. A price is set at index 100, a read finds an inherited stock row, and 110 deletes it. The card at 110 passes with version 100, although that read proves the change. It takes a delete before the history's known state, as the row's first recorded write. |
 | `TestTwiceTheCapacityKeepsGoodput`, hedges | Speed: the first refusals take up to 0.73 s. Hedges of 10% are the documented limit. |
 | `TestLagSlowsBulkFeed` | Speed: 41,600 rows/s against the original 53,000. It now requires 35,000. |

@@ -21,7 +21,7 @@ has `publish_generated_columns`, which 17 cannot set.
 | No wider identity, with an index from primary key to key in each connector | Not built. It doubles the connector's rows, and a reload would have to maintain it. |
 | **Print that SQL only as a comment, and drop the publication before `pg_upgrade`** | Chosen. A snapshot follows an upgrade in any case. It also covers a generated column that is added later. For a table that is already published, `check` warns. |
 
-The outside script's set-up follows the new procedure. The regression script in `test/knownbugs` also upgrades a database that keeps its publication.
+The independent reproduction's set-up follows the new procedure. The regression script in `test/knownbugs` also upgrades a database that keeps its publication.
 
 ```diff
 --- a/field/upgrade-to-18-fails-updates/run

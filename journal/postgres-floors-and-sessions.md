@@ -18,7 +18,7 @@ therefore also looks for its own `RowExclusiveLock`. To make the rest of the tra
 
 The median call took 4.8-4.9 ms, as in cd0fa5f (three alternating runs of 200 calls, one connector, four cores of a busy machine).
 
-`check` reports the old function as an error, since a warning would print "ready" over wrong floors. One outside script needed that SQL in its set-up:
+`check` reports the old function as an error, since a warning would print "ready" over wrong floors. One independent reproduction needed that SQL in its set-up:
 
 ```diff
 --- a/failover/upgrade-loses-writes-between-stops/run
