@@ -29,19 +29,24 @@ type startingFleetFlags struct {
 	Timeout time.Duration `default:"20s" help:"How long to wait for the nodes to start, and then for the source to serve."`
 }
 
-func (f startingFleetFlags) findClusterID(ctx context.Context) (string, error) {
-	for deadline := time.Now().Add(f.Timeout); ; {
-		clusterID, err := f.fleetFlags.findClusterID(ctx)
-		isStarting := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, fs.ErrNotExist)
+// waitForSeed repeats fetch for up to timeout, while the node that it asks is starting or slow.
+func waitForSeed[T any](ctx context.Context, timeout time.Duration, fetch func(context.Context) (T, error)) (T, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		result, err := fetch(ctx)
+		isStarting := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, fs.ErrNotExist) || isNetworkTimeout(err)
 		if !isStarting || time.Now().After(deadline) || !watch.Sleep(ctx, 50*time.Millisecond) {
-			return clusterID, err
+			return result, err
 		}
 	}
 }
 
+func (f startingFleetFlags) findClusterID(ctx context.Context) (string, error) {
+	return waitForSeed(ctx, f.Timeout, f.fleetFlags.findClusterID)
+}
+
 // callSource passes the cluster's nodes to call, with a context that ends after Timeout.
 func (f startingFleetFlags) callSource(ctx context.Context, call func(context.Context, []topology.Node) error) error {
-	nodes, err := f.listNodes(ctx)
+	nodes, err := waitForSeed(ctx, f.Timeout, f.listNodes)
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func InitializeSource(ctx context.Context, nodes []topology.Node, request InitRe
 		if i < 0 {
 			return false, nil
 		}
-		if err := checkNoEarlierCluster(ctx, nodes, addresses[i]); err != nil {
+		if hasAnswered, err := checkNoEarlierCluster(ctx, nodes, addresses[i]); !hasAnswered || err != nil {
 			return false, err
 		}
 		err := InitializeMember(ctx, addresses[i], request)
@@ -65,16 +65,17 @@ func InitializeSource(ctx context.Context, nodes []topology.Node, request InitRe
 }
 
 // checkNoEarlierCluster refuses a new cluster ID for the member at httpAddress while another role has an earlier one.
-func checkNoEarlierCluster(ctx context.Context, nodes []topology.Node, httpAddress string) error {
+// If the member has not answered, the check must be repeated.
+func checkNoEarlierCluster(ctx context.Context, nodes []topology.Node, httpAddress string) (hasAnswered bool, _ error) {
 	statuses, _ := FetchStatuses(ctx, listHTTPAddresses(nodes))
 	// A concurrent call can have initialized the member meanwhile.
 	member, err := FetchStatus(ctx, httpAddress)
 	for _, status := range statuses {
 		if status.Role != topology.RoleSource && status.ClusterID != "" && member.GetRecoveryState() == recovery.AwaitsInit {
-			return NewEmptiedSourceError(status.Name, status.ClusterID)
+			return true, NewEmptiedSourceError(status.Name, status.ClusterID)
 		}
 	}
-	return err
+	return err == nil, nil
 }
 
 // NewEmptiedSourceError says that every source member is empty, although the node called name belongs to a cluster.
