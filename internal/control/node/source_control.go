@@ -17,7 +17,11 @@ import (
 	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
-const memberPollInterval = 50 * time.Millisecond
+const (
+	memberPollInterval = 50 * time.Millisecond
+	// controlTimeout is that of an init or a resume, which is not repeated. It outlasts the loss of a DNS packet.
+	controlTimeout = 10 * time.Second
+)
 
 // ErrNotEmbedded reports a call for the embedded source to a PostgreSQL connector.
 var ErrNotEmbedded = errors.New("the source is PostgreSQL, whose database has no members")
@@ -187,12 +191,12 @@ func InitializeMember(ctx context.Context, httpAddress string, request InitReque
 	if err != nil {
 		return err
 	}
-	return CallNode(ctx, http.MethodPost, httpAddress, InitRoute, bytes.NewReader(body), &Status{})
+	return callNodeWithin(ctx, controlTimeout, http.MethodPost, httpAddress, InitRoute, bytes.NewReader(body), &Status{})
 }
 
 // ResumeMember confirms the data directory of the member at httpAddress, which must be in recovery.AwaitsResume.
 func ResumeMember(ctx context.Context, httpAddress string) error {
-	return CallNode(ctx, http.MethodPost, httpAddress, ResumeRoute, nil, &Status{})
+	return callNodeWithin(ctx, controlTimeout, http.MethodPost, httpAddress, ResumeRoute, nil, &Status{})
 }
 
 // DeclareLost tells the source member at httpAddress to stop waiting for the member called name.
