@@ -23,7 +23,11 @@ func testReplicas(t *testing.T, c *cluster) {
 		writes = append(writes, setText(fmt.Sprintf("price:{r}:%04d", i), strconv.Itoa(i)),
 			setText(fmt.Sprintf("price:{large}:%d", i), strings.Repeat("1", 400)))
 	}
-	commitOperations(t, writer, append(writes, setText("order:{r}:1", `{"shopper":8,"cents":5}`))...)
+	index := commitOperations(t, writer, append(writes, setText("order:{r}:1", `{"shopper":8,"cents":5}`))...)
+	// Replicate has no floor, so a cache whose stream is below index would load price:{large}: without rows.
+	for _, node := range c.listNodes("cache") {
+		readThrough(watchOverHTTP(t, node, "key=price:{large}:0", "", map[string]string{}), index)
+	}
 	require.NoError(t, client.Replicate(ctx, []string{"price:{r}:", "card:{r}:", "stock:{b}:"}))
 	require.ErrorContains(t, client.Replicate(ctx, []string{"price:{large}:", "stock:{r}:"}), "ReplicaBytes")
 	require.ErrorIs(t, client.Replicate(ctx, []string{"price:r"}), freshpath.ErrInvalid)
