@@ -120,7 +120,63 @@ Four cores with stopped processes show no refusal, so the cause needs the real m
 Why do caches escalate while all replicas lag? And what does a request cost at the fleet's 100,000 requests/s for each shard, from 3,000 clients?
 One shard on 40 machines and 132 cores answers that, with a trace of the attempts of each refused read.
 
+One shard had 56 nodes, 3 M keys, 1,500 writes/s and 3,006 TLS clients. The trace was a temporary patch. *Stalled* means that a machine's nodes ran for 15 to 25% of the time,
+in random cycles of 0.1 to 0.4 s. Each figure is from one run, and the hypervisor's share differed between runs.
+
+| run | code | health | stalled machines | region lost | it returns | rolling restart |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, 2 | before; in run 2 half of the clients had fix 1 | 100% | 85 to 99.9% | 86 to 99.7% | 99.1% | 99.8 to 100% |
+| 3 | fixes 1 to 4 | 91.8% for 10 s | 99.9 to 100% | 100% | 99.3% | 99.997% |
+| 4 | young clients: before, and with fixes 1 to 4 | 100% | 96.6% and 98.4% of the run | | | |
+| 5 | and fixes 5 to 7, with more steal time | 99.996% | 93 to 99.9% | 98.9 to 99.8% | 96.8 to 99.3% | 97 to 100% |
+| 7 | and fixes 8 and 9 | 100% | 100%, with two stalled machines | 100% | 99.999% | 100% |
+
+Run 7 was 99.998% fresh in all, and 99.96% in its worst 10 s, while the replicas lagged and the clients opened their standby connections. It had no checker. Runs 3 and 5 passed it, on 276 M and 249 M answers.
+Runs 3 and 5 also stalled a third cache machine and the replicas, which run 7 did not.
+
+**The guess was wrong** that shedding mistakes a stall's burst for a queue. In the earlier run, three machines that had lost up to 60% of their time did 96% of their region's shedding. Admission is unchanged.
+
+| | cause | fix |
+| --- | --- | --- |
+| 1 | A client gave up a shed read for its retry budget, its circuit breaker, or a timeout of 225 ms. | That retry is free while a peer reports capacity, and keeps the read's timeout. In the same seconds, clients with it had 5,100 refusals and those without 20,700. |
+| 2 | Most other reads timed out at their first cache, because earlier hedges had used up the budget. A stale reply after 450 ms was never retried. | Hedges after 300 ms have a reserve, and are refunded if they win. A late reply leaves 225 ms. Model: 77% answered before and 100% after, while a region's misses hang. |
+| 3 | The window ended at the median of the local replicas. A replica whose lag had begun a moment earlier was behind it, so a hedged fill was escalated or refused, with that replica's age. | It keeps another 5 s or a quarter of the lag. A test reproduces the refusal; the gain on machines was not isolated. |
+| 4 | At a region's loss, each generator made 6,700 handshakes of 1.5 ms, and redialed 3,300 dead connections ten times a second. | A busy client opens standby connections between 30 and 90 s. Redials slow down with the number of lost peers. |
+| 5 | Any stall of 250 ms made all clients dial all regions, whose caches then stalled for the handshakes, for 8 s. | One optional dial for every 100 requests. Model: 48 dials instead of 150. |
+| 6 | Caches that had started together wrote their checkpoints in the same second, which doubled their CPU time and set off cause 5. | Each has its own phase. |
+| 7 | Late and shed reads went to a sibling on the same machine or replicas. | They go to a connected region first. Alone it gained nothing: see below. |
+| 8 | Diverted reads were misses at the sibling, and an excess decays for seconds after a node has stopped shedding. | See below. |
+| 9 | A connection that opened in a stall took its first ping, of seconds, for its round trip, and was never hedged. Inferred from the traces, and reproduced in a test. | A peer adds at most 450 ms to the hedge delay. |
+
+Run 6 switched the clients between variants every 15 s, at 115,000 requests/s with two stalled machines. Each variant had three periods, of which the last 12 s count.
+
+| variant | refusals | missed keys/s, in thousands | median second's p99, ms |
+| --- | --- | --- | --- |
+| Fixes 1 to 7 | 266, 64, 118 | 258, 242, 319 | 96, 162, 142 |
+| Without fix 7 | 15, 4, 0 | 207, 217, 242 | 86, 129, 100 |
+| A: with it, and a budgeted retry at a cache that has not shed for 1 s | 9, 19, 0 | 257, 240, 265 | 81, 60, 81 |
+| **B: A, and diversion to a connected region in place of a sibling (fix 8)** | 0, 0, 0 | 154, 138, 133 | 60, 57, 72 |
+| A, and a fifth of the hedges | 59, 19, 0 | 187, 207, 199 | 64, 96, 68 |
+| B, and every hedge to another region | 39, 3, 27 | 147, 136, 163 | 48, 57, 79 |
+| B, a fifth of the hedges, and no probes | 149, 12, 173 | 101, 111, 111 | 281, 108, 334 |
+
+The order was fixed, so each variant inherited the state of the same predecessor. That of the first row was the last row. B without fix 7 was not run.
+
+**Costs.** A cache has up to three times as many connections. A busy client pays another region's round trip for the reads that it diverts, and no longer moves reads to a sibling for latency alone.
+A refusal of a shed read can take the whole timeout. In the model, goodput at twice the capacity stays above 95%. On real processes that comparison was inconclusive, because the machine was busy.
+
+| in health, for each request | the product | with the kernel and the user-space network |
+| --- | --- | --- |
+| generator | 90 µs | 180 µs |
+| cache | 90 µs | 225 µs |
+| replica | 19 µs | 33 µs |
+
+That network uses at most about one core of a machine, which is 25,000 requests/s. Admission cannot see its queue, so caches on two machines of 8 cores failed where five of 3 cores did not.
+
 ## What remains
+- Clients in their first 90 s have no standby connections, and the dials for shed reads have no limit.
+- Requests for partitions that turn out too large were 99% of one cache's requests for partitions. All such requests took a tenth of the replicas' CPU time.
+- Refusals have no lasting metric for the step at which a client gave up.
 - That application does not get its proportional goodput. Starting its goroutines and refusing them took about 10 µs each, a third of a read.
 - `scenario starved-client`, at a third of the CPU time, had 39%, 18% and 17% of its reads fresh against a target of 25%; the old generator had 2%.
   The process also waits for a core once it is continued, and spends time on the arrivals that it drops.
