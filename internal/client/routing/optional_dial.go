@@ -12,7 +12,7 @@ const (
 	// A TLS handshake costs both ends as much as 15 reads. Without a limit, the dials for the hedges of one stall
 	// prolong it until every client is connected to every cache.
 	requestsPerOptionalDial = 100
-	maxOptionalDialDebt     = 2 * requestsPerOptionalDial
+	maxOptionalDialDebt     = 4 * requestsPerOptionalDial
 )
 
 // KeepStandbyConnections connects to the peers in other regions while the first one is in use. Each call dials at most
