@@ -173,6 +173,17 @@ A refusal of a shed read can take the whole timeout. In the model, goodput at tw
 
 That network uses at most about one core of a machine, which is 25,000 requests/s. Admission cannot see its queue, so caches on two machines of 8 cores failed where five of 3 cores did not.
 
+## One shard of twenty collapsed
+In the full fleet, at the code of run 7, one shard failed in every region at 1.5 M requests/s and never recovered. Its offered requests had tripled, and its machines' networks were saturated while the caches idled.
+Two causes were inferred from the code, which one shard could not show:
+
+- **The budgets were a client's.** One shard of twenty could use twenty times its share of hedges, retries and optional dials. Each shard now has its own, and its own circuit breaker.
+- **A silent peer was dialed without a pause.** Each dial sent a SYN every 250 ms for 3 s, and the next followed after 100 ms. A client now redials two such peers at a time, and any other after 30 s. Their reads fail unsent meanwhile.
+
+Tests bound both rates. Neither reproduces the collapse, so they do not show that it ends. No adaptive throttle of first attempts was built.
+
+With at most two optional dials at once, 100 small clients lacked connections for diverted reads, and their p99 missed 50 ms in 4 of 24 runs of the model. Diversion may now make four.
+
 ## What remains
 - Clients in their first 90 s have no standby connections, and the dials for shed reads have no limit.
 - Requests for partitions that turn out too large were 99% of one cache's requests for partitions. All such requests took a tenth of the replicas' CPU time.

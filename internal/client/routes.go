@@ -99,7 +99,7 @@ func (r *Router) buildRouteTable(description *discovery.Description) (*RouteTabl
 		}
 		next := Route{readOptions: routing.ReadOptions{
 			HedgeDelay: r.options.HedgeDelay, Timeout: r.options.ReadTimeout, MaxReplies: maxReplies, RequiresFresh: true,
-			RemotePeerCount: len(caches) - len(assignment.Caches),
+			RemotePeerCount: len(caches) - len(assignment.Caches), Budget: r.Pool.GetShardBudget(caches[0].Slots),
 		}}
 		for _, node := range caches {
 			next.readOptions.Peers = append(next.readOptions.Peers,

@@ -92,13 +92,14 @@ func (h *hedger) run(ctx context.Context) {
 	for _, cancel := range h.cancels {
 		cancel()
 	}
+	budget := h.pool.selectBudget(h.options)
 	if h.hedgeCount > 0 && h.isAnswered && (h.isShed || h.attempts[0].isOpen) &&
 		(h.hasLateHedge || h.peer.estimateExcess(h.pool.clock.Now()) > 0) {
-		h.pool.RetryBudget.settleRetries(h.hedgeCount, true)
+		budget.retries.settleRetries(h.hedgeCount, true)
 	}
 	if h.retryCount > 0 {
-		h.pool.RetryBudget.settleRetries(h.retryCount, h.isAnswered)
-		h.pool.breaker.recordOutcome(h.isAnswered)
+		budget.retries.settleRetries(h.retryCount, h.isAnswered)
+		budget.breaker.recordOutcome(h.isAnswered)
 	}
 	for _, i := range h.itemIndexes {
 		if item := &h.batch.Items[i]; item.State == lookup.StatePending {
@@ -233,7 +234,7 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 func (h *hedger) chargeAttempt(isRetry bool, runningTime time.Duration) bool {
 	if isRetry {
 		isFirstRetry := h.retryCount == 0 && h.options.RequiresFresh
-		if isFirstRetry && !h.pool.breaker.admitRetry() || !h.admitAttempt(retryLimit) {
+		if isFirstRetry && !h.pool.selectBudget(h.options).breaker.admitRetry() || !h.admitAttempt(retryLimit) {
 			return false
 		}
 		h.retryCount++
@@ -263,7 +264,7 @@ func (o *ReadOptions) acceptsHedge(peer, first *Peer, elapsed time.Duration, now
 	case elapsed >= maxSilence:
 		peer.requestConnection()
 	case elapsed >= hedgeDialDelay && first.isConnected():
-		peer.requestOptionalConnection()
+		o.requestOptionalConnection(peer, maxHedgeDialDebt)
 	}
 	return false
 }
@@ -312,7 +313,7 @@ func (h *hedger) startAttempt(ctx context.Context, peer *Peer, isRetry bool) {
 		// Only their round trips tell which region is the nearest.
 		for _, other := range h.options.listRemotePeers() {
 			if other != peer {
-				other.requestOptionalConnection()
+				h.options.requestOptionalConnection(other, maxHedgeDialDebt)
 			}
 		}
 	}

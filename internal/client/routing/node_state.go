@@ -161,7 +161,7 @@ func (o *ReadOptions) divertExcess(first *Peer, now clock.Time) *Peer {
 		case peer == first || peer.IsEjected() || isRemote && draw >= excess:
 		case isRemote && !peer.isConnected():
 			if excess >= remoteDialExcess {
-				peer.requestOptionalConnection()
+				o.requestOptionalConnection(peer, maxDiversionDialDebt)
 			}
 		case isRemote && !peer.confirmState(now) || peer.isShedding(now) || draw < declinedShare:
 		case peer.FindCaller() != nil:

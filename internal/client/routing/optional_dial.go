@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"context"
 	"slices"
 	"time"
 )
@@ -12,7 +13,12 @@ const (
 	// A TLS handshake costs both ends as much as 15 reads. Without a limit, the dials for the hedges of one stall
 	// prolong it until every client is connected to every cache.
 	requestsPerOptionalDial = 100
-	maxOptionalDialDebt     = 4 * requestsPerOptionalDial
+	maxHedgeDialDebt        = 2 * requestsPerOptionalDial
+	maxDiversionDialDebt    = 4 * requestsPerOptionalDial
+	// maxSlowRedialCount peers are redialed at once after a timeout. maxRedialSlotWait bounds how long the dials to a
+	// region that is cut off delay that of another peer.
+	maxSlowRedialCount = 2
+	maxRedialSlotWait  = 30 * time.Second
 )
 
 // KeepStandbyConnections connects to the peers in other regions while the first one is in use. Each call dials at most
@@ -34,15 +40,16 @@ func (p *Peer) requestConnection() {
 	}
 }
 
-// requestOptionalConnection is requestConnection within the Pool's limit.
-func (p *Peer) requestOptionalConnection() {
-	if p.isRunning.Load() {
+// requestOptionalConnection is requestConnection while later requests owe at most maxDebt for the shard's dials.
+func (o *ReadOptions) requestOptionalConnection(peer *Peer, maxDebt int64) {
+	if peer.isRunning.Load() {
 		return
 	}
-	cost, requestCount := p.pool.optionalDialCost.Load(), p.pool.RetryBudget.GetRequestCount()
-	if next := max(cost, requestCount) + requestsPerOptionalDial; next-requestCount <= maxOptionalDialDebt &&
-		p.pool.optionalDialCost.CompareAndSwap(cost, next) {
-		p.requestConnection()
+	budget := peer.pool.selectBudget(o)
+	cost, requestCount := budget.optionalDialCost.Load(), budget.retries.GetRequestCount()
+	if next := max(cost, requestCount) + requestsPerOptionalDial; next-requestCount <= maxDebt &&
+		budget.optionalDialCost.CompareAndSwap(cost, next) {
+		peer.requestConnection()
 	}
 }
 
@@ -65,4 +72,22 @@ func (p *Peer) getRedialDuration() time.Duration {
 		return standbyRedialDuration
 	}
 	return idleTimeout
+}
+
+// waitForRedialSlot precedes a client's dial after a timeout. Such a dial sends packets until its own timeout, and those
+// of all clients would keep the network of an overloaded shard saturated. Reads of the peer fail unsent meanwhile.
+func (p *Peer) waitForRedialSlot(ctx context.Context) {
+	select {
+	case p.pool.redialSlots <- struct{}{}:
+		p.holdsRedialSlot = true
+	case <-time.After(maxRedialSlotWait):
+	case <-ctx.Done():
+	}
+}
+
+func (p *Peer) releaseRedialSlot() {
+	if p.holdsRedialSlot {
+		p.holdsRedialSlot = false
+		<-p.pool.redialSlots
+	}
 }

@@ -66,8 +66,9 @@ type Peer struct {
 	prefetchedAt atomic.Int64
 
 	// These belong to the goroutine of maintainConnection. silentAt is zero unless the node is silent.
-	silentAt      time.Time
-	ejectionEnded <-chan time.Time
+	silentAt        time.Time
+	ejectionEnded   <-chan time.Time
+	holdsRedialSlot bool
 }
 
 // link is a connection or the cause of its absence. Both are nil while a dial is worth waiting for.
@@ -224,6 +225,9 @@ func (p *Peer) maintainConnection() {
 			if p.link.Store(failed); !p.waitForNextDial(ctx) {
 				return
 			}
+			if failed.rejectedAt.IsZero() && p.pool.service == wire.ServiceClient {
+				p.waitForRedialSlot(ctx)
+			}
 		}
 	}
 	p.endEjection()
@@ -281,6 +285,7 @@ func (p *Peer) runConnection(ctx context.Context) error {
 	}
 	dialCtx, cancel := p.pool.endpoint.Stalls.WithTimeout(ctx, timeout)
 	caller, err := p.pool.endpoint.DialCaller(dialCtx, p.Address, p.pool.service)
+	p.releaseRedialSlot()
 	err = watch.ExplainCancellation(dialCtx, err)
 	cancel()
 	if err != nil {

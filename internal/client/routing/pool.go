@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -18,7 +19,7 @@ const StartDialTimeout = 10 * time.Second
 
 // Pool holds one Peer for each address of one service.
 type Pool struct {
-	// RetryBudget is shared by every request to the Pool's peers.
+	// RetryBudget is shared by every request without a ShardBudget of its own.
 	RetryBudget RetryBudget
 	// IsStarting gives new dials StartDialTimeout instead of wire.DialTimeout.
 	IsStarting atomic.Bool
@@ -31,25 +32,30 @@ type Pool struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mutex sync.Mutex
-	peers map[string]*Peer
+	mutex        sync.Mutex
+	peers        map[string]*Peer
+	shardBudgets map[keyspace.SlotRange]*ShardBudget
 
 	// idleReads holds *Read values.
 	idleReads sync.Pool
-	breaker   circuitBreaker
+	// defaultBudget uses RetryBudget.
+	defaultBudget ShardBudget
+	// redialSlots has an element for each redial of a client that follows a timeout.
+	redialSlots chan struct{}
 	// redialCount is the number of a client's peers that wait for their next dial.
 	redialCount atomic.Int32
-	// optionalDialCost is the number of requests that pay for the optional dials so far.
-	optionalDialCost atomic.Int64
 }
 
 // NewPool returns a Pool that connects on demand.
 func NewPool(endpoint *wire.Endpoint, service wire.Service, nodeClock clock.Clock) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{
+	pool := &Pool{
 		RetryBudget: RetryBudget{windowStart: time.Now()},
 		endpoint:    endpoint, service: service, clock: nodeClock, ctx: ctx, cancel: cancel, peers: map[string]*Peer{},
+		shardBudgets: map[keyspace.SlotRange]*ShardBudget{}, redialSlots: make(chan struct{}, maxSlowRedialCount),
 	}
+	pool.defaultBudget.retries = &pool.RetryBudget
+	return pool
 }
 
 // GetPeer returns the Peer of address without connecting to it.

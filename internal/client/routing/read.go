@@ -40,6 +40,8 @@ type ReadOptions struct {
 	// RequiresFresh makes only an answer within its own budget final, and ends the search for one at maxRefusalLatency.
 	// Such a read has its lookup.ShedRank, and can be refused unsent while its peer sheds that rank.
 	RequiresFresh bool
+	// Budget is nil for that of the Pool.
+	Budget *ShardBudget
 }
 
 // Read answers or refuses the items of batch at itemIndexes. An item keeps a final answer, or else the
@@ -166,7 +168,7 @@ func (r *Read) refuseUnsent(reason string) {
 }
 
 func (p *Pool) prepareRead(ctx context.Context, options *ReadOptions, timeout time.Duration, replyBuffer *[]byte, encode func([]byte, time.Duration) []byte) *Read {
-	p.RetryBudget.RecordRequest()
+	p.recordRead(options)
 	r, _ := p.idleReads.Get().(*Read)
 	if r == nil {
 		r = &Read{pool: p, outcomes: make(chan outcome, 2)}
@@ -231,7 +233,7 @@ func (r *Read) postponeAlarm() time.Duration {
 func (r *Read) admitAttempt(limit attemptLimit) bool {
 	wasAdmitted := r.isHedgeAdmitted
 	r.isHedgeAdmitted = false
-	return wasAdmitted || r.pool.RetryBudget.admitAttempt(limit)
+	return wasAdmitted || r.pool.admitAttempt(r.options, limit)
 }
 
 // WaitForReply waits until the first peer replies, fails or is overdue. reply is empty unless it has replied.

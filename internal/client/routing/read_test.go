@@ -18,6 +18,7 @@ import (
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -75,10 +76,22 @@ func startNodes(t *testing.T) (first, second *fakeNode, readKey func(floor fresh
 func startNodesForReader(t *testing.T, stalls *watch.StallMonitor, requiresFresh bool) (
 	first, second *fakeNode, readKey func(floor freshness.CommitIndex) (lookup.Answer, time.Duration),
 ) {
+	first, second, pool, options := startPool(t, stalls, requiresFresh)
+	return first, second, func(floor freshness.CommitIndex) (lookup.Answer, time.Duration) {
+		batch, start := &lookup.Batch{}, time.Now()
+		batch.AddKey([]byte("a:b"), floor)
+		pool.Read(t.Context(), batch, []int{0}, options)
+		return batch.Items[0].Answer, time.Since(start)
+	}
+}
+
+func startPool(t *testing.T, stalls *watch.StallMonitor, requiresFresh bool) (
+	first, second *fakeNode, pool *routing.Pool, options *routing.ReadOptions,
+) {
 	network := simnet.New()
-	pool := routing.NewPool(&wire.Endpoint{Network: network, Stalls: stalls}, wire.ServiceRead, clock.NewRuntime())
+	pool = routing.NewPool(&wire.Endpoint{Network: network, Stalls: stalls}, wire.ServiceRead, clock.NewRuntime())
 	t.Cleanup(pool.Close)
-	options := &routing.ReadOptions{HedgeDelay: hedgeDelay, Timeout: time.Second, MaxReplies: 2, RequiresFresh: requiresFresh}
+	options = &routing.ReadOptions{HedgeDelay: hedgeDelay, Timeout: time.Second, MaxReplies: 2, RequiresFresh: requiresFresh}
 	first, second = &fakeNode{name: "first"}, &fakeNode{name: "second"}
 	for _, node := range []*fakeNode{first, second} {
 		node.asOf.Store(10)
@@ -88,12 +101,7 @@ func startNodesForReader(t *testing.T, stalls *watch.StallMonitor, requiresFresh
 		node.stop = testenv.Serve(t, env)
 		options.Peers = append(options.Peers, pool.GetPeer(env.Self.NodeAddress))
 	}
-	return first, second, func(floor freshness.CommitIndex) (lookup.Answer, time.Duration) {
-		batch, start := &lookup.Batch{}, time.Now()
-		batch.AddKey([]byte("a:b"), floor)
-		pool.Read(t.Context(), batch, []int{0}, options)
-		return batch.Items[0].Answer, time.Since(start)
-	}
+	return first, second, pool, options
 }
 
 func TestReadHedgesEjectsAndReadmitsSlowPeer(t *testing.T) {
@@ -497,5 +505,60 @@ func TestClientRedialsManyLostPeersLessOften(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		require.Less(t, network.dialCount.Load(), int64(15*peerCount))
+	})
+}
+
+// silentNetwork holds each dial until its timeout, and fails it at once when isRejecting.
+type silentNetwork struct {
+	refusingNetwork
+	isRejecting atomic.Bool
+}
+
+func (n *silentNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if !n.isRejecting.Load() {
+		<-ctx.Done()
+	}
+	return n.refusingNetwork.Dial(ctx, address)
+}
+
+func TestClientRedialsFewPeersAtOnceAfterTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peerCount, duration = 30, time.Minute
+		network := new(silentNetwork)
+		pool := routing.NewPool(&wire.Endpoint{Network: network}, wire.ServiceClient, clock.NewRuntime())
+		defer pool.Close()
+		callPeers := func(duration time.Duration) (dialCount int64) {
+			for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(100 * time.Millisecond) {
+				for i := range peerCount {
+					_, _ = pool.GetPeer(fmt.Sprint("silent:", i)).GetCaller(t.Context())
+				}
+			}
+			return network.dialCount.Swap(0)
+		}
+		callPeers(time.Second)
+		require.Less(t, callPeers(duration), int64(peerCount*duration/wire.DialTimeout/5))
+		network.isRejecting.Store(true)
+		require.Greater(t, callPeers(wire.DialTimeout+time.Second), int64(2*peerCount), "every peer is dialed again")
+	})
+}
+
+func TestReadsOfOtherShardsPayForNoRetries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, pool, options := startPool(t, nil, false)
+		healthy := *options
+		healthy.Peers, healthy.Budget = options.Peers[1:], pool.GetShardBudget(keyspace.AllSlots.GetPart(0, 2))
+		options.Budget = pool.GetShardBudget(keyspace.AllSlots.GetPart(1, 2))
+		first.refusalCode.Store(int64(lookup.CodeBudgetExceeded))
+		second.refusalCode.Store(int64(lookup.CodeBudgetExceeded))
+		const readCount = 200
+		for i := range 20 * readCount {
+			batch, selected := &lookup.Batch{}, &healthy
+			if batch.AddKey([]byte("a:b"), 0); i%20 == 0 {
+				selected = options
+			}
+			pool.Read(t.Context(), batch, []int{0}, selected)
+		}
+		require.Positive(t, pool.RetryBudget.GetRetryCount())
+		require.Less(t, pool.RetryBudget.GetRetryCount(), int64(readCount/5))
 	})
 }
