@@ -21,6 +21,9 @@ const (
 	// A change of the endpoints reaches DNS after dnsDelay, and the routes of a Service after routeDelay.
 	dnsDelay   = 2 * time.Second
 	routeDelay = 500 * time.Millisecond
+	// dnsBufferBytes holds the queries that arrive while the test process is descheduled. Starting pods send about 1,000
+	// a second, the default buffer holds 256, and a resolver repeats a dropped one only after 5 s.
+	dnsBufferBytes = 4 << 20
 )
 
 var (
@@ -39,11 +42,12 @@ func startNetwork() error {
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("udp", bridgeAddress+":53")
 	}}
-	socket, err := net.ListenPacket("udp", bridgeAddress+":53")
-	if err == nil {
-		go serveDNS(socket)
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.ParseIP(bridgeAddress), Port: 53})
+	if err != nil {
+		return err
 	}
-	return err
+	go serveDNS(socket)
+	return socket.SetReadBuffer(dnsBufferBytes)
 }
 
 // createPodNetwork returns a new address. It also names the pod's network namespace and its link to the bridge.
