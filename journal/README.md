@@ -142,7 +142,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [write-cost](write-cost.md): What a write costs each node, against its roofline.
 - [idle-cost](idle-cost.md): Streams without tight readers get a watermark only every 100 ms.
 - [wakeups](wakeups.md): Fewer wakeups on lightly loaded nodes.
-- [huge-pages](huge-pages.md): A node moves the resident parts of its heap to huge pages.
+- [huge-pages](huge-pages.md): Huge pages for the heap raised the p99, and were removed.
 - [time-on-one-machine](time-on-one-machine.md): Where a request's time goes, beside the least that it could need.
 - [scheduler-threads](scheduler-threads.md): The supervisor divides a machine's cores among its nodes.
 - [cost-of-bug-fixes](cost-of-bug-fixes.md): What the fixes in `bugs` cost in speed.

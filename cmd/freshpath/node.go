@@ -144,7 +144,6 @@ func (c *nodeCommand) Run(ctx context.Context, access *accessFlags) (err error) 
 	options.ProcessMetrics = prometheus.Gatherers{processMetrics}
 	processMetrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	go node.TuneGarbageCollector(ctx, self, cmp.Or(options.Config, config.Default()).Cache.MaxMemory)
-	go node.CollapseHeapPages(ctx, self.Name, options.Logger)
 	node.TuneScheduler(ctx, self, options.Logger)
 	// Once the file has been replaced, the path that the kernel reports can be that of the old one.
 	executable, err := exec.LookPath(os.Args[0])
