@@ -153,7 +153,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [fleet-scale](fleet-scale.md): On the whole fleet, packets were the limit.
 - [fleet-on-one-machine](fleet-on-one-machine.md): 841 nodes on 32 cores need priorities, so that gateways do not lag first.
 - [small-fleet](small-fleet.md): On real machines, starved clients, handshakes and abandoned retries failed first.
-- [full-fleet](full-fleet.md): where the time goes on 821 nodes at the full load, and what limits them.
+- [full-fleet](full-fleet.md): Where the time goes on 821 nodes, and how one shard collapsed.
 - [capacity-extrapolation](capacity-extrapolation.md): The first limits at a billion keys, and at ten times the traffic.
 
 ## Testing and audits

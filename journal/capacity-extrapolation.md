@@ -19,3 +19,20 @@ Neither has been run. The figures are extrapolated from a load of 3 M keys, in w
 | Nodes | 4,000 cores of caches and 1,200 of replicas, against a limit of 5,000 nodes | Larger nodes, such as 500 caches of 8 cores. |
 | Streams | Each cache gets every change of its shard. | More gateways. Only they add connections to the source. |
 | Escalations | 50,000 keys are 0.025% of those read. | Nothing helps: a lag of every gateway refuses nearly all reads whose budget it exceeds. |
+
+## Three billion keys
+This is arithmetic from the sizing rules after [the run of 821 nodes](full-fleet.md), and from the rebuild rate above. Rows of the mix were not rebuilt again since [sorted loads](sorted-loads.md), which moved 2.6 M small rows a second.
+
+| | size | what it takes |
+| --- | --- | --- |
+| Each source member | 765 GB of rows | A disk of 1.5 TB, and five members. |
+| Rebuilding one | 3.5 hours at 60 MB/s; 20 minutes if 2.6 M rows/s held for these rows | Up to 96 GB for the changes of that time. **This is the first limit,** because no other node holds every row. |
+| Each replica, with 20 shards | 38 GB of rows | A disk of 80 GB. With less memory than that, [misses read the disk](../docs/evidence/performance.md#data-larger-than-memory). |
+| One copy of the default views | Up to 450 GB of disk | Builders with [views on disk](views-on-disk.md), a pair for each shard. |
+| A region's caches | 218 GB | 1.1 GB on each of 200. |
+
+Beyond that, split the stores among several clusters.
+
+## One thousand server cores
+At 2 M requests/s the caches took 108 µs a request. The rules give a region of R requests/s R / 4,500 cores of caches, 0.3 times that of replicas, and 0.1 times of builders: about R / 3,200 in all.
+Gateways and members add about 30 cores. So 1,000 cores serve three times 1.03 M requests/s, with one region lost. The machines of that run spent twice as much again on their network, and were fully fresh at 1 M on 1,206 cores.
