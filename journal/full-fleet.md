@@ -32,7 +32,7 @@ The shares are of the cores of the server machines in that phase, up to the time
 | A read at 1.0 M/s | 2 ms: the machines' least round trip | 5.6 ms | | p99 71 ms | 7% | 31% | 7% | 54% | The next request | Slower machines: see below. |
 | A read at 2.0 M/s | The same | 20 ms | | p99 2.0 s | 12% | 35% | 8% | 45% | Timeouts of one shard | A collapse: see below. |
 | A commit at 30,000/s | 61 ms: the mean round trip to the leader, and its quorum's | 105 ms | | p99 336 ms | | | | | Round trips and batching delays. Members were 88% idle. | Not measured. |
-| Replicas catch up 60 s | 0.5 s: 19 core seconds of extra work on 180 cores, and a watermark | 2 s | 2 s | 2 s | 11% | 23% | 5% | 61% | The first sample | No tail. |
+| Replicas catch up 60 s | 0.3 s: 36 core seconds of extra work on 180 cores, and a watermark | 2 s | 2 s | 2 s | 11% | 23% | 5% | 61% | The first sample | No tail. |
 | The source returns, until current | 1 s, as for the start | 5 s | 7 s | 27 s | 10% | 33% | 8% | 50% | The first watermark, at about 3.5 s | Slower machines: the last member had 48% withheld, and the last three cache machines 56 to 62%. |
 | A region returns, until current | 1 s, the same | 3 s | 11 s | 23 s | 22% | 34% | 8% | 36% | Builders' catching up, 11 s at 71% busy | Waiting: its member took 21 s at 23% busy, for an unknown reason. The last gateway was current 2 s after it. |
 | Rolling restart of one region | 19 s: 19 groups in turn, of 1 s each | 90 s | 156 s | 156 s | 10% | 32% | 7% | 51% | The previous group to be warm, typically 5 s | Waiting: each group waits for its slowest of 20 shards, once for 30 s. |
@@ -64,7 +64,7 @@ The failed shard had no more load than they. Two of its nine machines had 28 and
 | From 30 | The network's process was saturated at about 200,000 segments/s, with 4,000 retransmissions. The caches used 0.4 to 1.2 cores, and answered 200 to 9,000 requests/s. |
 
 The first guess was that the standby connections, which were a third open, had caused it. Run 3 refuted that: they were complete, and another shard collapsed 7 to 10 s after the loss of a region.
-It stayed so for the 180 s from that region's return to the end of the run, also through the restart of its caches.
+It stayed so for the 180 s from that region's return to the end of the run, also through the restart of its caches in one region.
 Its *killed* machines received 110,000 to 220,000 segments a second, which can only be dials and their resets. Its returning caches then spent 3 cores a machine for under 600 requests a second, presumably on handshakes.
 
 So a slow machine moves reads to caches that lack their rows, the hedges and retries multiply them, and the clients' redials keep the network saturated once connections time out.
