@@ -28,7 +28,7 @@ type gate struct {
 	// reloadCauses asks the next heartbeat to replace loads, by token.
 	reloadCauses *watch.Value[map[string]string]
 	// unrevisedTables asks it for a new Revision of each table, by name.
-	unrevisedTables atomic.Pointer[map[string]bool]
+	unrevisedTables atomic.Pointer[revisionRequest]
 	// hasWatermark says that the stream has reached a heartbeat of this session, and so every expected commit.
 	hasWatermark atomic.Bool
 	// expected holds the published commits that the stream has yet to contain.
@@ -183,7 +183,7 @@ func (g *gate) waitForAcknowledgement(ctx context.Context) (map[string]*record, 
 			if unrevised, err := g.findUnrevisedTables(ctx, acknowledged); err != nil {
 				return nil, err
 			} else if len(unrevised) > 0 {
-				g.unrevisedTables.Store(new(unrevised))
+				g.unrevisedTables.Store(&revisionRequest{tables: unrevised, observedLSN: acknowledged.lsn})
 			} else if len(causes) == 0 {
 				return acknowledged.records, nil
 			}

@@ -58,7 +58,7 @@ func (s *session) commitHeartbeat(ctx context.Context, inspected *catalog.Catalo
 func (r *reconciler) addRecords(ctx context.Context, g *gate, acknowledged *acknowledgement) error {
 	r.unrevisedTables = nil
 	if requested := g.unrevisedTables.Swap(nil); requested != nil {
-		r.unrevisedTables = *requested
+		r.unrevisedTables = requested.findUnansweredTables(g.acknowledged.Load().revisions)
 	}
 	if causes := g.reloadCauses.Load(); r.needsReconciling(&acknowledged.version, causes) {
 		r.hasChangedCatalog = r.agreed == nil || !r.agreed.catalog.Version.HasSameCatalog(&acknowledged.version)

@@ -93,6 +93,24 @@ func (a *acknowledgement) accountsFor(changed unknownLeafChange, parent *tableSt
 	return false
 }
 
+// revisionRequest names the tables that the acknowledgement at observedLSN does not account for.
+type revisionRequest struct {
+	tables      map[string]bool
+	observedLSN pglogrepl.LSN
+}
+
+// findUnansweredTables omits each table that was revised after observedLSN, for an earlier request. The gate repeats
+// its request if that revision does not suffice.
+func (r *revisionRequest) findUnansweredTables(revisions map[string]revision) map[string]bool {
+	unanswered := map[string]bool{}
+	for table := range r.tables {
+		if revisions[table].lsn <= r.observedLSN {
+			unanswered[table] = true
+		}
+	}
+	return unanswered
+}
+
 // revision describes the heartbeat after which a table got the Revision that the gate had requested.
 type revision struct {
 	lsn pglogrepl.LSN

@@ -59,6 +59,12 @@ func TestShortLivedPartitionOutdatesItsTable(t *testing.T) {
 	}
 }
 
+func TestRevisionAnswersTheRequestsThatPrecedeIt(t *testing.T) {
+	request := revisionRequest{tables: map[string]bool{"never": true, "observed": true, "later": true}, observedLSN: 20}
+	require.Equal(t, map[string]bool{"never": true, "observed": true},
+		request.findUnansweredTables(map[string]revision{"observed": {lsn: 20}, "later": {lsn: 21}}))
+}
+
 func TestUnmappedTableWithTheSameColumnsOutdatesNothing(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, partitionedTable, plainMapping)
