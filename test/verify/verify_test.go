@@ -3,7 +3,6 @@ package verify
 import (
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"regexp"
@@ -15,13 +14,13 @@ import (
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/verify"
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
+	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
 
 func reserveAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, err := loopback.FindFreePorts(1)
 	require.NoError(t, err)
-	defer func() { require.NoError(t, listener.Close()) }()
-	return listener.Addr().String()
+	return loopback.FormatAddress(port)
 }
 
 // waitForMetric returns once the metrics at address match each of patterns.
