@@ -17,6 +17,8 @@ func TestEveryProtocolReachesHistogramsAndSlowLog(t *testing.T) {
 	redisClient, url := redis.NewClient(&redis.Options{Addr: cache.RESPAddress}), "http://"+cache.HTTPAddress
 	defer func() { _ = redisClient.Close() }()
 	require.NoError(t, redisClient.ConfigSet(ctx, "slowlog-log-slower-than", "0").Err())
+	// The log has each readiness probe of the start that has exceeded the default threshold.
+	require.NoError(t, redisClient.Do(ctx, "SLOWLOG", "RESET").Err())
 	// A refusal is logged too, so the outcomes do not matter.
 	_, _ = session.Get(ctx, "price:go")
 	_, _ = session.GetRange(ctx, "price:{go}")
