@@ -39,3 +39,18 @@ func TestCongestionDoesNotDependOnTheSizeOfAGroupOfReplies(t *testing.T) {
 		require.True(t, caller.IsCongested(), "reply_count=%d", replyCount)
 	}
 }
+
+func TestCongestionLimitFollowsTheLatency(t *testing.T) {
+	const targetLatency, initialLimit = congestedLatency / congestionDivisor, 4.0 * minCongestedCalls
+	for latency, expectedChange := range map[time.Duration]float64{
+		targetLatency / 2: 50, targetLatency: 0, 3 * targetLatency: -100,
+	} {
+		caller := &Caller{Conn: &Conn{}, origin: time.Now()}
+		caller.congestion = congestion{maxOpenCalls: initialLimit, endsAt: time.Hour}
+		caller.latency.store(Latency{RoundTrip: time.Millisecond, P20: time.Millisecond + latency})
+		for range 100 * congestionDivisor {
+			require.False(t, caller.IsCongested())
+		}
+		require.InDelta(t, initialLimit+expectedChange, caller.congestion.maxOpenCalls, 1, "latency=%v", latency)
+	}
+}
