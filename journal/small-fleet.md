@@ -175,12 +175,13 @@ That network uses at most about one core of a machine, which is 25,000 requests/
 
 ## One shard of twenty collapsed
 In the full fleet, at the code of run 7, one shard failed in every region at 1.5 M requests/s and never recovered. Its offered requests had tripled, and its machines' networks were saturated while the caches idled.
-Two causes were inferred from the code, which one shard could not show:
+Three causes were inferred from the code and the packet counts, which one shard could not show:
 
 - **The budgets were a client's.** One shard of twenty could use twenty times its share of hedges, retries and optional dials. Each shard now has its own, and its own circuit breaker.
 - **A silent peer was dialed without a pause.** Each dial sent a SYN every 250 ms for 3 s, and the next followed after 100 ms. A client now redials two such peers at a time, and any other after 30 s. Their reads fail unsent meanwhile.
+- **Failing reads bypassed the backoff.** Killed machines got about 8 dials a second from each client for each cache. A client with 8 or more lost peers now shortens 4 backoffs a second in all.
 
-Tests bound both rates. Neither reproduces the collapse, so they do not show that it ends. No adaptive throttle of first attempts was built.
+Tests bound these rates. None reproduces the collapse, so they do not show that it ends. No adaptive throttle of first attempts was built.
 
 With at most two optional dials at once, 100 small clients lacked connections for diverted reads, and their p99 missed 50 ms in 4 of 24 runs of the model. Diversion may now make four.
 

@@ -15,6 +15,9 @@ const (
 	requestsPerOptionalDial = 100
 	maxHedgeDialDebt        = 2 * requestsPerOptionalDial
 	maxDiversionDialDebt    = 4 * requestsPerOptionalDial
+	// With minLimitedRedialCount lost peers, a client's calls shorten earlyDialsPerSecond backoffs, after a burst.
+	minLimitedRedialCount               = 8
+	earlyDialsPerSecond, earlyDialBurst = 4, 16
 	// maxSlowRedialCount peers are redialed at once after a timeout. maxRedialSlotWait bounds how long the dials to a
 	// region that is cut off delay that of another peer.
 	maxSlowRedialCount = 2
@@ -72,6 +75,11 @@ func (p *Peer) getRedialDuration() time.Duration {
 		return standbyRedialDuration
 	}
 	return idleTimeout
+}
+
+// admitEarlyDial reports whether a call may end a peer's backoff. While a whole shard fails, every read asks for that.
+func (p *Pool) admitEarlyDial() bool {
+	return p.redialCount.Load() < minLimitedRedialCount || p.earlyDials.Allow()
 }
 
 // waitForRedialSlot precedes a client's dial after a timeout. Such a dial sends packets until its own timeout, and those

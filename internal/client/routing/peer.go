@@ -247,16 +247,27 @@ func (p *Peer) waitForNextDial(ctx context.Context) bool {
 	watch.Sleep(ctx, minRedialDelay)
 	select {
 	case <-p.redialRequests:
+		if p.pool.admitEarlyDial() {
+			return ctx.Err() == nil
+		}
+		watch.Sleep(ctx, redialDelay)
 	case <-ctx.Done():
 	case <-time.After(redialDelay - minRedialDelay):
+	}
+	for {
 		select {
 		case <-p.redialRequests:
 		case <-p.failedCalls:
 		case <-backoffEnded:
+			return ctx.Err() == nil
 		case <-ctx.Done():
+			return false
 		}
+		if p.pool.admitEarlyDial() {
+			return ctx.Err() == nil
+		}
+		watch.Sleep(ctx, redialDelay)
 	}
-	return ctx.Err() == nil
 }
 
 func (p *Peer) endEjection() {

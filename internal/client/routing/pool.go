@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -44,6 +46,7 @@ type Pool struct {
 	redialSlots chan struct{}
 	// redialCount is the number of a client's peers that wait for their next dial.
 	redialCount atomic.Int32
+	earlyDials  *rate.Limiter
 }
 
 // NewPool returns a Pool that connects on demand.
@@ -53,6 +56,7 @@ func NewPool(endpoint *wire.Endpoint, service wire.Service, nodeClock clock.Cloc
 		RetryBudget: RetryBudget{windowStart: time.Now()},
 		endpoint:    endpoint, service: service, clock: nodeClock, ctx: ctx, cancel: cancel, peers: map[string]*Peer{},
 		shardBudgets: map[keyspace.SlotRange]*ShardBudget{}, redialSlots: make(chan struct{}, maxSlowRedialCount),
+		earlyDials: rate.NewLimiter(earlyDialsPerSecond, earlyDialBurst),
 	}
 	pool.defaultBudget.retries = &pool.RetryBudget
 	return pool

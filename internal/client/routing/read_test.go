@@ -538,7 +538,8 @@ func TestClientRedialsFewPeersAtOnceAfterTimeouts(t *testing.T) {
 		callPeers(time.Second)
 		require.Less(t, callPeers(duration), int64(peerCount*duration/wire.DialTimeout/5))
 		network.isRejecting.Store(true)
-		require.Greater(t, callPeers(wire.DialTimeout+time.Second), int64(2*peerCount), "every peer is dialed again")
+		require.Greater(t, callPeers(wire.DialTimeout+time.Second), int64(peerCount), "every peer is dialed again")
+		require.Less(t, callPeers(duration), int64(peerCount*duration/time.Second/2), "rejected dials back off too")
 	})
 }
 
