@@ -175,13 +175,15 @@ That network uses at most about one core of a machine, which is 25,000 requests/
 
 ## One shard of twenty collapsed
 In the full fleet, at the code of run 7, one shard failed in every region at 1.5 M requests/s and never recovered. Its offered requests had tripled, and its machines' networks were saturated while the caches idled.
-Three causes were inferred from the code and the packet counts, which one shard could not show:
+Three causes were inferred from the code and the packet counts, which one shard could not show. Only the first change stays.
 
-- **The budgets were a client's.** One shard of twenty could use twenty times its share of hedges, retries and optional dials. Each shard now has its own, and its own circuit breaker.
-- **A silent peer was dialed without a pause.** Each dial sent a SYN every 250 ms for 3 s, and the next followed after 100 ms. A client now redials two such peers at a time, and any other after 30 s. Their reads fail unsent meanwhile.
-- **Failing reads bypassed the backoff.** Killed machines got about 8 dials a second from each client for each cache. A client with 8 or more lost peers now shortens 4 backoffs a second in all.
+| cause | change | result |
+| --- | --- | --- |
+| The budgets were a client's, so one shard of twenty could use twenty times its share of hedges, retries and optional dials. | Each shard has its own, and its own circuit breaker. | A test bounds the rate. |
+| A silent peer was dialed without a pause: a SYN every 250 ms for 3 s, and again after 100 ms. | 00d6c9c7: two such redials at a time. | **Reverted.** Two model-labelled tests found that a healthy cache waited behind the dials to a silent region. All reads were refused for 11 to 16 s after its return, against none before. |
+| Failing reads bypass the backoff. Killed machines got about 8 dials a second from each client for each cache. | fc0f71d2: a client with 8 or more lost peers shortens 4 backoffs a second in all. | **Reverted.** Dead peers took those, so a restarted cache was used after 4 s instead of 0.15 s. |
 
-Tests bound these rates. None reproduces the collapse, so they do not show that it ends. No adaptive throttle of first attempts was built.
+No test reproduces the collapse, so none shows that it has ended. A limit of dials must be one for each shard and region, and needs that test first. No adaptive throttle of first attempts was built.
 
 With at most two optional dials at once, 100 small clients lacked connections for diverted reads, and their p99 missed 50 ms in 4 of 24 runs of the model. Diversion may now make four.
 

@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"context"
 	"slices"
 	"time"
 )
@@ -15,13 +14,6 @@ const (
 	requestsPerOptionalDial = 100
 	maxHedgeDialDebt        = 2 * requestsPerOptionalDial
 	maxDiversionDialDebt    = 4 * requestsPerOptionalDial
-	// With minLimitedRedialCount lost peers, a client's calls shorten earlyDialsPerSecond backoffs, after a burst.
-	minLimitedRedialCount               = 8
-	earlyDialsPerSecond, earlyDialBurst = 4, 16
-	// maxSlowRedialCount peers are redialed at once after a timeout. maxRedialSlotWait bounds how long the dials to a
-	// region that is cut off delay that of another peer.
-	maxSlowRedialCount = 2
-	maxRedialSlotWait  = 30 * time.Second
 )
 
 // KeepStandbyConnections connects to the peers in other regions while the first one is in use. Each call dials at most
@@ -75,27 +67,4 @@ func (p *Peer) getRedialDuration() time.Duration {
 		return standbyRedialDuration
 	}
 	return idleTimeout
-}
-
-// admitEarlyDial reports whether a call may end a peer's backoff. While a whole shard fails, every read asks for that.
-func (p *Pool) admitEarlyDial() bool {
-	return p.redialCount.Load() < minLimitedRedialCount || p.earlyDials.Allow()
-}
-
-// waitForRedialSlot precedes a client's dial after a timeout. Such a dial sends packets until its own timeout, and those
-// of all clients would keep the network of an overloaded shard saturated. Reads of the peer fail unsent meanwhile.
-func (p *Peer) waitForRedialSlot(ctx context.Context) {
-	select {
-	case p.pool.redialSlots <- struct{}{}:
-		p.holdsRedialSlot = true
-	case <-time.After(maxRedialSlotWait):
-	case <-ctx.Done():
-	}
-}
-
-func (p *Peer) releaseRedialSlot() {
-	if p.holdsRedialSlot {
-		p.holdsRedialSlot = false
-		<-p.pool.redialSlots
-	}
 }

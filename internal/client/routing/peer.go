@@ -66,9 +66,8 @@ type Peer struct {
 	prefetchedAt atomic.Int64
 
 	// These belong to the goroutine of maintainConnection. silentAt is zero unless the node is silent.
-	silentAt        time.Time
-	ejectionEnded   <-chan time.Time
-	holdsRedialSlot bool
+	silentAt      time.Time
+	ejectionEnded <-chan time.Time
 }
 
 // link is a connection or the cause of its absence. Both are nil while a dial is worth waiting for.
@@ -225,9 +224,6 @@ func (p *Peer) maintainConnection() {
 			if p.link.Store(failed); !p.waitForNextDial(ctx) {
 				return
 			}
-			if failed.rejectedAt.IsZero() && p.pool.service == wire.ServiceClient {
-				p.waitForRedialSlot(ctx)
-			}
 		}
 	}
 	p.endEjection()
@@ -247,27 +243,16 @@ func (p *Peer) waitForNextDial(ctx context.Context) bool {
 	watch.Sleep(ctx, minRedialDelay)
 	select {
 	case <-p.redialRequests:
-		if p.pool.admitEarlyDial() {
-			return ctx.Err() == nil
-		}
-		watch.Sleep(ctx, redialDelay)
 	case <-ctx.Done():
 	case <-time.After(redialDelay - minRedialDelay):
-	}
-	for {
 		select {
 		case <-p.redialRequests:
 		case <-p.failedCalls:
 		case <-backoffEnded:
-			return ctx.Err() == nil
 		case <-ctx.Done():
-			return false
 		}
-		if p.pool.admitEarlyDial() {
-			return ctx.Err() == nil
-		}
-		watch.Sleep(ctx, redialDelay)
 	}
+	return ctx.Err() == nil
 }
 
 func (p *Peer) endEjection() {
@@ -296,7 +281,6 @@ func (p *Peer) runConnection(ctx context.Context) error {
 	}
 	dialCtx, cancel := p.pool.endpoint.Stalls.WithTimeout(ctx, timeout)
 	caller, err := p.pool.endpoint.DialCaller(dialCtx, p.Address, p.pool.service)
-	p.releaseRedialSlot()
 	err = watch.ExplainCancellation(dialCtx, err)
 	cancel()
 	if err != nil {

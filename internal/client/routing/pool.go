@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -42,11 +40,8 @@ type Pool struct {
 	idleReads sync.Pool
 	// defaultBudget uses RetryBudget.
 	defaultBudget ShardBudget
-	// redialSlots has an element for each redial of a client that follows a timeout.
-	redialSlots chan struct{}
 	// redialCount is the number of a client's peers that wait for their next dial.
 	redialCount atomic.Int32
-	earlyDials  *rate.Limiter
 }
 
 // NewPool returns a Pool that connects on demand.
@@ -55,8 +50,7 @@ func NewPool(endpoint *wire.Endpoint, service wire.Service, nodeClock clock.Cloc
 	pool := &Pool{
 		RetryBudget: RetryBudget{windowStart: time.Now()},
 		endpoint:    endpoint, service: service, clock: nodeClock, ctx: ctx, cancel: cancel, peers: map[string]*Peer{},
-		shardBudgets: map[keyspace.SlotRange]*ShardBudget{}, redialSlots: make(chan struct{}, maxSlowRedialCount),
-		earlyDials: rate.NewLimiter(earlyDialsPerSecond, earlyDialBurst),
+		shardBudgets: map[keyspace.SlotRange]*ShardBudget{},
 	}
 	pool.defaultBudget.retries = &pool.RetryBudget
 	return pool

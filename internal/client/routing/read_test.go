@@ -508,38 +508,28 @@ func TestClientRedialsManyLostPeersLessOften(t *testing.T) {
 	})
 }
 
-// silentNetwork holds each dial until its timeout, and fails it at once when isRejecting.
-type silentNetwork struct {
-	refusingNetwork
-	isRejecting atomic.Bool
-}
+// silentNetwork holds each dial until its timeout.
+type silentNetwork struct{ refusingNetwork }
 
 func (n *silentNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	if !n.isRejecting.Load() {
-		<-ctx.Done()
-	}
+	<-ctx.Done()
 	return n.refusingNetwork.Dial(ctx, address)
 }
 
-func TestClientRedialsFewPeersAtOnceAfterTimeouts(t *testing.T) {
+func TestSilentPeersDoNotDelayTheRedialsOfOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const peerCount, duration = 30, time.Minute
+		const peerCount = 30
 		network := new(silentNetwork)
 		pool := routing.NewPool(&wire.Endpoint{Network: network}, wire.ServiceClient, clock.NewRuntime())
 		defer pool.Close()
-		callPeers := func(duration time.Duration) (dialCount int64) {
-			for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(100 * time.Millisecond) {
+		for range 5 {
+			for startedAt := time.Now(); time.Since(startedAt) < 3*wire.DialTimeout; time.Sleep(100 * time.Millisecond) {
 				for i := range peerCount {
-					_, _ = pool.GetPeer(fmt.Sprint("silent:", i)).GetCaller(t.Context())
+					pool.GetPeer(fmt.Sprint("silent:", i)).FindCaller()
 				}
 			}
-			return network.dialCount.Swap(0)
+			require.GreaterOrEqual(t, network.dialCount.Swap(0), int64(peerCount))
 		}
-		callPeers(time.Second)
-		require.Less(t, callPeers(duration), int64(peerCount*duration/wire.DialTimeout/5))
-		network.isRejecting.Store(true)
-		require.Greater(t, callPeers(wire.DialTimeout+time.Second), int64(peerCount), "every peer is dialed again")
-		require.Less(t, callPeers(duration), int64(peerCount*duration/time.Second/2), "rejected dials back off too")
 	})
 }
 
