@@ -12,5 +12,8 @@
   | Trust a `Revision` that another connector has written | Its inspection can precede the partition, and its record the removal. |
   | Count the invisible index entries of `pg_inherits`, as for [row filters](../postgres-partition-filters.md) | Not built. Every ordinary rotation changes that count, a vacuum can cancel a new entry, and the table has no OID column by which to find the newest. |
 
+- **A later find:** one random run still had 30 such answers within 0.1 s. Its logs were lost, and three repeats were clean.
+  The code had a race that fits: a `TRUNCATE` after the inspection made a new partition pass as empty. That check now also compares the file. It is not known to be that run's cause.
+  A `VACUUM` that empties the file in the same interval would still pass.
 - **Open:** the stream shows nothing of an attached table until it is written, and cannot attribute one that the publication also has by itself. `briefly-attached-rows-are-omitted` shows the first case.
-- **Test:** `TestShortLivedPartitionOutdatesItsTable` and `TestUnmappedTableWithTheSameColumnsOutdatesNothing`.
+- **Test:** `TestShortLivedPartitionOutdatesItsTable`, `TestPartitionTruncatedSinceItsInspectionIsNotEmpty` and `TestUnmappedTableWithTheSameColumnsOutdatesNothing`.

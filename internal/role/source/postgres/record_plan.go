@@ -14,9 +14,12 @@ import (
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
-// emptyLeavesSQL waits only briefly for a lock, because no heartbeat is sent meanwhile.
-const emptyLeavesSQL = `SELECT coalesce(bool_and(pg_relation_size(id) IS NOT DISTINCT FROM 0), false)
-	FROM set_config('lock_timeout', '100ms', true), unnest($1::oid[]) AS id`
+// emptyLeavesSQL selects whether the leaves $1 are empty and still have the files $2. The file is read after the size,
+// so a TRUNCATE since the inspection cannot hide a leaf's earlier rows. The query waits only briefly for a lock,
+// because no heartbeat is sent meanwhile.
+const emptyLeavesSQL = `SELECT coalesce(bool_and(
+		CASE WHEN pg_relation_size(id) = 0 THEN pg_relation_filenode(id) IS NOT DISTINCT FROM file ELSE false END), false)
+	FROM set_config('lock_timeout', '100ms', true), unnest($1::oid[], $2::oid[]) AS leaves (id, file)`
 
 // maxAddedMemberBytes bounds the default of a column that is added without a load. Each status row repeats it.
 const maxAddedMemberBytes = 1 << 10
@@ -115,7 +118,11 @@ func (r *reconciler) amendRecord(
 		return amended, cause, err
 	}
 	var areEmpty bool
-	if err = r.query(ctx, emptyLeavesSQL, []any{previous.UnconfirmedLeaves}, &areEmpty); isStatementError(err) {
+	var files []uint32
+	for _, oid := range previous.UnconfirmedLeaves {
+		files = append(files, previous.Shape.Leaves[oid].File)
+	}
+	if err = r.query(ctx, emptyLeavesSQL, []any{previous.UnconfirmedLeaves, files}, &areEmpty); isStatementError(err) {
 		err = nil
 	}
 	switch {

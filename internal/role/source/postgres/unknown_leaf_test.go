@@ -4,12 +4,14 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/protocol/version"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 )
 
 func TestShortLivedPartitionOutdatesItsTable(t *testing.T) {
@@ -56,6 +58,25 @@ func TestShortLivedPartitionOutdatesItsTable(t *testing.T) {
 			require.NotEmpty(t, causes["102"])
 			require.Equal(t, test.expectedReloadCount, c.countReloads())
 		})
+	}
+}
+
+func TestPartitionTruncatedSinceItsInspectionIsNotEmpty(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, partitionedTable+"; CREATE TABLE two PARTITION OF prices FOR VALUES IN (2)", plainMapping)
+	conn, err := pgx.Connect(t.Context(), pgtest.FormatURL(f.server))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, conn.Close(t.Context())) }()
+	for leaf, expected := range map[string]bool{"one": false, "two": true} {
+		var oid, file uint32
+		const inspectSQL = "SELECT oid, relfilenode FROM pg_class WHERE relname = $1"
+		require.NoError(t, conn.QueryRow(t.Context(), inspectSQL, leaf).Scan(&oid, &file))
+		if !expected {
+			f.server.Execute("TRUNCATE " + leaf)
+		}
+		var isEmpty bool
+		require.NoError(t, conn.QueryRow(t.Context(), emptyLeavesSQL, []uint32{oid}, []uint32{file}).Scan(&isEmpty))
+		require.Equal(t, expected, isEmpty, leaf)
 	}
 }
 
