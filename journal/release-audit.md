@@ -1,6 +1,6 @@
 # The audit before the release after cd0fa5f
 
-All runs shared one virtual machine with 32 cores, with other tests. The independent checkers are model-labelled, and have recorders of their own.
+Unless a row says otherwise, the runs shared one virtual machine with 32 cores, with other tests. The independent checkers are model-labelled, and have recorders of their own.
 After 0b431a41 the product changed once: the [check of a new partition's file](bugs/short-lived-partition-tears-transaction.md).
 
 | run | commit | result |
@@ -13,6 +13,7 @@ After 0b431a41 the product changed once: the [check of a new partition's file](b
 | The same from 31949189, which added the cluster version | To 0b431a41 | **Failed** on both sources: a restarted builder or replica stayed "catching up". It was not diagnosed. Formats still changed without a version between that commit and 1a07d86e. |
 | 100,000 cases of views against PostgreSQL, three times | 380bc7ea and near it | One wrong row, which is fixed, and then none twice. In one run 25,333 definitions were rejected, mostly for their types, and 2,532 cases refused rows. |
 | The 168 independent reproductions | 4746816b and 0b431a41 | 161 are absent, with [a changed set-up](explicit-init-and-resume.diff). The same three show as [before cd0fa5f](final-audit.md), and four need the removed Kubernetes manifest. |
+| The eight reproductions under load, three times each, on another machine | 0b431a41 | Four passed each time. Those of cold caches and of a slow cache machine **failed once**, fully fresh but at a p99 of 317 and 668 ms against 150, in a run whose host withheld 80 s of processor time. Overload passed once and was inconclusive twice. The bulk load passed once, and twice did not finish in the 168 s allowed. |
 | Simulation seeds 1 to 10,000 | 0b431a41 | **One failed,** without a violation: in seed 5094 a watch was still stale 3 s after the last node was ready. A schedule depends on the build and its path, so a later commit does not replay it. |
 | `go test ./...` on two cores | fd28efaa | 28 minutes. One test had a race, and its package passed after the fix. |
 
