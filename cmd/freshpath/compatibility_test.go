@@ -19,8 +19,8 @@ import (
 
 // requireReleasedRows checks what scripts/write-release-data has written.
 func requireReleasedRows(t *testing.T, release string, session *freshpath.Session) {
-	if release == "cd0fa5f" {
-		// This stored view reads a member that it does not declare, so it needs its migration.
+	if release == "cd0fa5f" || release == "681ca51c" {
+		// The stored view of cd0fa5f reads a member that it does not declare, so it needs its migration.
 		var total freshpath.Result
 		retryUntilSuccess(t, func() (err error) {
 			total, err = session.Get(t.Context(), "total:all")
@@ -45,16 +45,17 @@ func requireReleasedRows(t *testing.T, release string, session *freshpath.Sessio
 	}
 }
 
-// releasedVersions are those that cd0fa5f reads from each archive. The first key is in a table, and the second only in the logs.
+// releasedVersions are those that the releases read from each archive. The first key is in a table, and the second only in the logs.
 var releasedVersions = map[string]map[string]uint64{
-	"54cf656": {"price:1": 5, "price:29": 45},
-	"0b00a3f": {"price:1": 6, "price:29": 48},
-	"a95a575": {"price:1": 6, "price:29": 48},
-	"cd0fa5f": {"price:1": 7, "price:29": 49},
+	"54cf656":  {"price:1": 5, "price:29": 45},
+	"0b00a3f":  {"price:1": 6, "price:29": 48},
+	"a95a575":  {"price:1": 6, "price:29": 48},
+	"cd0fa5f":  {"price:1": 7, "price:29": 49},
+	"681ca51c": {"price:1": 8, "price:29": 50},
 }
 
 func TestReleasedDataOpens(t *testing.T) {
-	for release, hasSettings := range map[string]bool{"54cf656": false, "0b00a3f": true, "a95a575": true, "cd0fa5f": true} {
+	for release, hasSettings := range map[string]bool{"54cf656": false, "0b00a3f": true, "a95a575": true, "cd0fa5f": true, "681ca51c": true} {
 		t.Run(release, func(t *testing.T) {
 			archive, err := zip.OpenReader(filepath.Join("testdata", release+".zip"))
 			require.NoError(t, err)
@@ -99,7 +100,7 @@ func TestReleasedDataOpens(t *testing.T) {
 				require.NoError(t, err)
 				require.NotContains(t, string(log), "level=ERROR", member.Name)
 				// A replica logs this once it has opened the store and found rows.
-				require.Equal(t, member.Role == topology.RoleReplica && release != "cd0fa5f", strings.Contains(string(log), "replacing the store of an earlier release"), member.Name)
+				require.Equal(t, member.Role == topology.RoleReplica && release != "cd0fa5f" && release != "681ca51c", strings.Contains(string(log), "replacing the store of an earlier release"), member.Name)
 			}
 			require.Equal(t, expectedStores, listStores(), "a member's store was replaced by a snapshot")
 
