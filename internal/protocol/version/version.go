@@ -21,6 +21,8 @@ const (
 	Ranges
 	// LeafLoads is shared by all changes of its release, such as the load of only the new partitions of a table.
 	LeafLoads
+	// Bindings is shared by all changes of its release.
+	Bindings
 
 	// end follows the newest version.
 	end
