@@ -39,6 +39,7 @@ type importCommand struct {
 	Encoding      string            `help:"Such as windows-1252 (default: UTF-8, or what a byte order mark says)."`
 	Spaces        rowfile.SpaceRule `enum:"keep,trim," default:"" help:"keep or trim the white space around a CSV value (default: report the row)."`
 	Quotes        rowfile.QuoteRule `enum:"enclose,literal," default:"" help:"Whether quotes enclose CSV fields or are literal (default: as the file shows)."`
+	OneHeader     bool              `help:"A later CSV line that has the name of a column is a row (default: report it)."`
 	DryRun        bool              `help:"Check every row, and write nothing."`
 	Resume        bool              `help:"Skip the rows that an interrupted import of the same content has committed."`
 	CheckpointDir string            `help:"Where an import records its progress (default: freshpath in the user's cache directory)." placeholder:"DIRECTORY"`
@@ -80,7 +81,11 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		plan.sorted = sorter.New(vfs.Default, os.TempDir())
 		defer plan.sorted.DiscardRows()
 	}
-	plan.options.Quotes = c.Quotes
+	plan.options.Quotes, plan.options.HasOneHeader = c.Quotes, c.OneHeader
+	plan.options.IsValidKey = func(key []byte) bool { return cfg.FindTable(keyspace.GetTable(key)) != nil }
+	plan.options.OnTitle = func(line int, text string) {
+		fmt.Fprintf(os.Stderr, "line %d is skipped as a title: %.80q\n", line, text)
+	}
 	if plan.options.Quotes, err = rowfile.DetectQuotes(input.newReader(), plan.options); err == nil {
 		err = plan.checkRows(ctx, input, cfg)
 	}
@@ -221,7 +226,8 @@ func (c *importCommand) writeRows(
 	if err := bulk.DeleteMarkers(ctx, session, checkpoint.Markers...); errors.Is(err, bulk.ErrChainBroken) {
 		return err
 	} else if err != nil {
-		fmt.Fprintf(os.Stderr, "every row has committed, but the import's markers may remain: %v\n", trimmedError{err})
+		return errors.Join(fmt.Errorf("the source has not confirmed that it still has the imported rows; "+
+			"check them with --resume: %w", trimmedError{err}), checkpoint.saveFile())
 	}
 	return printImportSummary(plan.rowCount-skippedCount, skippedCount, writer.LastIndex)
 }

@@ -65,7 +65,9 @@ func (c *importCommand) getCheckpointName(client *freshpath.Client, plan *import
 	}
 	// The token of a new session holds only the cluster ID.
 	token := client.NewSession().EncodeToken()
-	identity := sha256.Sum256(fmt.Appendf(nil, "%q %x %q", token, plan.contentHash, plan.options))
+	o := &plan.options
+	identity := sha256.Sum256(fmt.Appendf(nil, "%q %x {%q %q %q %q %q %q}",
+		token, plan.contentHash, o.Format, o.Encoding, o.KeyTemplate, o.ValueColumn, o.Spaces, o.Quotes))
 	return filepath.Join(directory, fmt.Sprintf("import-%x.json", identity[:16])), os.MkdirAll(directory, 0o700)
 }
 

@@ -75,13 +75,14 @@ func (m Marker) FindLatest(ctx context.Context, session *freshpath.Session) (Mar
 	return m, m.wrapConflict(err)
 }
 
-// DeleteMarkers ends the chains of markers, unless one of them is broken.
+// DeleteMarkers ends the chains of markers, unless one of them is broken. It returns nil only if the source has
+// confirmed that none is.
 func DeleteMarkers(ctx context.Context, session *freshpath.Session, markers ...Marker) error {
 	operations, latest := buildRemovals(markers)
 	if len(operations) == 0 {
 		return nil
 	}
-	_, err := session.Commit(ctx, operations...)
+	_, err := commitWithRetries(ctx, ctx, session, operations...)
 	return latest.wrapConflict(err)
 }
 

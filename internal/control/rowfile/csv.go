@@ -22,8 +22,9 @@ var quotedText = regexp.MustCompile(`"[^"]*"`)
 type csvHeader struct {
 	csvDialect
 	line int
-	// titles are the lines above it that are not blank.
-	titles []string
+	// titles are the lines above it that are not blank, and titleLines their numbers.
+	titles     []string
+	titleLines []int
 	// isQuoted says that quotes enclose a name.
 	isQuoted bool
 	// names omits the empty fields at the end of the line, which fieldCount includes.
@@ -77,6 +78,7 @@ func (m *mapping) parseHeader(text, separator string) csvHeader {
 
 func (m *mapping) findHeader(lines *lineReader) (csvHeader, error) {
 	var titles []string
+	var titleLines []int
 	for line := 1; line <= maxTitleLines+1; line++ {
 		text, err := lines.readLine()
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -87,12 +89,12 @@ func (m *mapping) findHeader(lines *lineReader) (csvHeader, error) {
 		}
 		for _, separator := range separators {
 			if header := m.parseHeader(text, string(separator)); header.names != nil {
-				header.line, header.titles = line, titles
+				header.line, header.titles, header.titleLines = line, titles, titleLines
 				return header, nil
 			}
 		}
 		if hasText(text) {
-			titles = append(titles, text)
+			titles, titleLines = append(titles, text), append(titleLines, line)
 		}
 	}
 	return csvHeader{}, fmt.Errorf("no header names the columns %q of the key and %q of the value; the file starts with %.80q; --key and --value select other columns",
@@ -103,6 +105,8 @@ func (m *mapping) findHeader(lines *lineReader) (csvHeader, error) {
 func (m *mapping) readCSV(lines *lineReader, visit func(Row) error) error {
 	header, err := m.findHeader(lines)
 	if err != nil {
+		return err
+	} else if err := m.checkTitles(&header, visit); err != nil {
 		return err
 	}
 	// rowLine is that of the previous row if it is valid, and titleCount counts the titles since. With fewer than the
@@ -126,7 +130,9 @@ func (m *mapping) readCSV(lines *lineReader, visit func(Row) error) error {
 		case record.quoteError != nil:
 			row.Err = record.quoteError
 		case names == nil:
-			row = m.buildCSVRow(record.line, &header, record.fields)
+			if row.Err = m.checkLaterHeader(&header, record.fields); row.Err == nil {
+				row = m.buildCSVRow(record.line, &header, record.fields)
+			}
 		case !slices.Equal(names, header.names):
 			row.Err = fmt.Errorf("this header has other columns than that on line %d; import each part by itself", header.line)
 		case rowLine != 0 && titleCount < len(header.titles):

@@ -52,6 +52,12 @@ type Options struct {
 	Spaces SpaceRule
 	// Quotes applies to CSV. DetectQuotes finds it.
 	Quotes QuoteRule
+	// HasOneHeader says that a later CSV line with the name of a column is a row, unless it has every required name.
+	HasOneHeader bool
+	// IsValidKey tells a CSV title from a row above the header. Nil accepts every key that has a table.
+	IsValidKey func(key []byte) bool
+	// OnTitle, if set, receives each line above the CSV header that is skipped, and is not blank.
+	OnTitle func(line int, text string)
 }
 
 // SpaceRule says what white space around a value means. With the zero value it is an error, unless the
@@ -72,7 +78,7 @@ type Row struct {
 	Err        error
 }
 
-// ReadRows calls visit for each row that is neither blank nor a header. Its bytes are valid during the call.
+// ReadRows calls visit for each row that is neither blank, a title nor a header. Its bytes are valid during the call.
 // It returns the first error of visit, or one that makes the rest of the file unreadable.
 func ReadRows(input io.Reader, options Options, visit func(Row) error) error {
 	m, lines, err := openFile(input, options)

@@ -1,0 +1,8 @@
+# `import` dropped rows above the header
+
+- **Found by:** an independent test (model-labelled).
+- **How it showed:** a sorted CSV file of 160 rows imported 80, with exit code 0.
+- **Cause:** every line above the header counted as a title.
+- **Fix:** such a line is an error if it has a valid key, and a value or its own table. Every other one is printed as a skipped title. Requiring only the key's columns would refuse a title that a spreadsheet has padded, such as `Exported,today,`.
+- **Test:** `TestRowAboveTheHeaderIsReported` and `TestTitlesAreListedAndSkipped`.
+- **Cost:** a title that fills every required column must be deleted.
