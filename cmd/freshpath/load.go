@@ -45,6 +45,8 @@ type loadCommand struct {
 
 	SendImmediately bool `help:"Set that option of the Go client: lower latency, for more processor time."`
 
+	Overwrite bool `help:"Also write into stores with rows that no load command has written. Their prices, stock, recommendations and orders are lost."`
+
 	Catalog  bool   `default:"true" negatable:"" help:"Write the catalog first. Without, the values of an earlier run cannot be verified."`
 	Check    bool   `default:"true" negatable:"" help:"Check the history at the end."`
 	History  string `placeholder:"F" help:"Keep the history in this file (default: a temporary one, kept if it is rejected)."`

@@ -69,6 +69,9 @@ func (r *generatorRun) generateLoad(ctx context.Context, historyOutput io.Writer
 			return err
 		}
 	}
+	if err := r.claimStores(ctx); err != nil {
+		return err
+	}
 	if err := r.loadCatalog(ctx, options.Catalog); err != nil {
 		return err
 	}
@@ -92,6 +95,17 @@ func (r *generatorRun) reportInterval(interval *workload.Interval) {
 	} else {
 		r.timeline.WriteInterval(interval)
 	}
+}
+
+// claimStores keeps a run that writes from an application's rows.
+func (r *generatorRun) claimStores(ctx context.Context) error {
+	if peak := r.driver.ComputePeakRates(); r.Overwrite || !r.Catalog && peak.Writes == 0 && peak.FeedRows == 0 {
+		return nil
+	}
+	if err := r.driver.ClaimStores(ctx, !r.Catalog); err != nil {
+		return fmt.Errorf("%w; select empty stores with --first-store, or pass --overwrite to lose any rows of these", err)
+	}
+	return nil
 }
 
 func (r *generatorRun) loadCatalog(ctx context.Context, catalog workload.Catalog) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/rowfile"
 	"github.com/betterfield/freshpath/internal/transport/loopback"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -94,5 +95,20 @@ func TestLoadFromSeveralGenerators(t *testing.T) {
 		output, exitCode := runProcess(t, append([]string{"timeline"}, arguments...)...)
 		require.NotZero(t, exitCode)
 		require.Contains(t, output, expected)
+	}
+}
+
+func TestLoadWritesOnlyIntoItsOwnStores(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{Shape: localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 1, Views: 1}})
+	const commandLine = "load --duration 200ms --keys 1000 --stores 2 --read-rate 50 --write-rate 200 --no-check "
+	c.requireSuccess("set stock:{s1}:sku3 349")
+	for _, flags := range []string{"", "--no-catalog"} {
+		c.requireFailure(commandLine+flags, `key="stock:{s1}:sku3"`)
+	}
+	c.requireSuccess(commandLine + "--no-catalog --write-rate 0")
+	require.Equal(t, map[string]string{"stock:{s1}:sku3": "349"}, c.exportRows(rowfile.FormatCSV, ""))
+	for _, flags := range []string{"--first-store 10 --no-catalog", "--first-store 10", "--first-store 10", "--overwrite"} {
+		c.requireSuccess(commandLine + flags)
 	}
 }

@@ -73,7 +73,7 @@ func (w *worker) deleteSurplusKeys(ctx context.Context) error {
 	var markers []history.Mutation
 	var surplusKeys []string
 	for _, store := range catalog.listStores() {
-		markers = append(markers, history.Mutation{Key: fmt.Sprintf("rec:{s%d}:catalog", store)})
+		markers = append(markers, history.Mutation{Key: formatStoreMarkerKey(store)})
 	}
 	for batchIndex, batch := range slices.Collect(slices.Chunk(markers, bulkRowCount)) {
 		var keys []string
