@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -21,15 +19,10 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
+	"github.com/betterfield/freshpath/internal/stream"
 )
 
 const storePollInterval = 200 * time.Millisecond
-
-var (
-	errStoreClosed     = errors.New("its store is not open")
-	errHistoryConflict = errors.New("the source members hold different histories, so the highest index can be that of outdated rows")
-)
 
 // snapshotFlags are those of export and backup.
 type snapshotFlags struct {
@@ -40,97 +33,43 @@ type snapshotFlags struct {
 	Timeout    time.Duration `default:"10s" help:"How long to look for a node that is current."`
 }
 
-// listSnapshotNodes puts replicas first, to spare the source. For AllowStale, it returns only those with the highest
-// index, and a warning for each node that has not told its index.
-func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topology.Map) (nodes []topology.Node, warnings []string, _ error) {
+// snapshotPlan says where a snapshot comes from.
+type snapshotPlan struct {
+	// nodes are tried in their order, and parts are as in backup.Selection.
+	nodes    []topology.Node
+	parts    []stream.Part
+	warnings []string
+}
+
+// planSnapshot puts replicas first, to spare the source.
+func (f snapshotFlags) planSnapshot(ctx context.Context, placement *topology.Map) (snapshotPlan, error) {
+	if f.AllowStale {
+		return planStaleSnapshot(ctx, placement)
+	}
 	// Without a head, a replica with the settings row merges the shards.
 	hasHead := placement.HasHead()
-	nodes = append(placement.SelectNodes(func(member *topology.Node) bool {
+	nodes := append(placement.SelectNodes(func(member *topology.Node) bool {
 		return member.IsHead ||
 			!hasHead && member.Role == topology.RoleReplica && member.Slots.Covers(backup.GetSettingsSlots())
 	}), listSourceMembers(placement)...)
-	for _, member := range placement.Standby {
-		// A drained or joining head follows the source too.
-		if member.Role == topology.RoleReplica && member.Slots == keyspace.AllSlots && f.AllowStale {
-			nodes = append(nodes, member)
+	statuses, _ := fetchNodeStatuses(ctx, nodes) // A silent node is tried last.
+	var current, others []topology.Node
+	for i, member := range nodes {
+		if hasCurrentRows(statuses[i]) {
+			current = append(current, member)
+		} else {
+			others = append(others, member)
 		}
 	}
+	return snapshotPlan{nodes: append(current, others...)}, nil
+}
+
+func fetchNodeStatuses(ctx context.Context, nodes []topology.Node) ([]node.Status, []error) {
 	var addresses []string
 	for _, member := range nodes {
 		addresses = append(addresses, member.HTTPAddress)
 	}
-	statuses, failures := node.FetchStatuses(ctx, addresses)
-	ranks := map[string]uint64{}
-	isOutage := !slices.ContainsFunc(statuses, hasCurrentRows)
-	if f.AllowStale && isOutage && slices.ContainsFunc(statuses, isWaitingForOneHistory) {
-		return nil, nil, fmt.Errorf("%w: %s; stop each member and head replica whose history is not to be saved", errHistoryConflict, describeAppliedIndexes(statuses))
-	}
-	if f.AllowStale && !hasHead {
-		warnings = limitToLowestShard(ctx, placement, nodes, statuses)
-	}
-	var highestIndex uint64
-	for _, status := range statuses {
-		highestIndex = max(highestIndex, status.AppliedIndex)
-	}
-	for i, status := range statuses {
-		// A node without a cluster ID has no rows.
-		switch withheld := node.FindUnverifiedTokenError(failures[i]); {
-		case f.AllowStale && isOutage && withheld != nil && withheld.ClusterID != "":
-			return nil, nil, fmt.Errorf("%s may have the most recent data: %w", nodes[i].Name, failures[i])
-		case f.AllowStale && isOutage && status.IsStoreClosed && status.ClusterID != "":
-			return nil, nil, fmt.Errorf("%s may have the most recent data: %w; to take older data from another node, stop it", nodes[i].Name, errStoreClosed)
-		case f.AllowStale && failures[i] != nil:
-			warnings = append(warnings, describeSilentNode(nodes[i], failures[i]))
-		case f.AllowStale && status.UnservedIndex > highestIndex:
-			// A head's store of an earlier release can lack a transaction, so any other store of that index is preferred.
-			ranks[nodes[i].HTTPAddress] = status.UnservedIndex
-		case f.AllowStale:
-			ranks[nodes[i].HTTPAddress] = status.AppliedIndex
-		case hasCurrentRows(status):
-			ranks[nodes[i].HTTPAddress] = 1
-		}
-	}
-	slices.SortStableFunc(nodes, func(a, b topology.Node) int { return cmp.Compare(ranks[b.HTTPAddress], ranks[a.HTTPAddress]) })
-	if i := slices.IndexFunc(nodes, func(member topology.Node) bool { return ranks[member.HTTPAddress] < ranks[nodes[0].HTTPAddress] }); f.AllowStale && i >= 0 {
-		nodes = nodes[:i]
-	}
-	return nodes, warnings, nil
-}
-
-// limitToLowestShard lowers the index in the statuses of those of nodes that merge shards to the one that every shard
-// has reached. It returns a warning for each other replica that has not told its index.
-func limitToLowestShard(
-	ctx context.Context, placement *topology.Map, nodes []topology.Node, statuses []node.Status,
-) (warnings []string) {
-	replicas := placement.SelectNodes(func(member *topology.Node) bool { return member.Role == topology.RoleReplica })
-	var addresses []string
-	for _, replica := range replicas {
-		addresses = append(addresses, replica.HTTPAddress)
-	}
-	replicaStatuses, failures := node.FetchStatuses(ctx, addresses)
-	for _, part := range placement.DivideByReplicas(keyspace.AllSlots) {
-		var highestIndex uint64
-		for i, replica := range replicas {
-			if replica.Slots.Covers(part) {
-				highestIndex = max(highestIndex, replicaStatuses[i].AppliedIndex)
-			}
-		}
-		for i, member := range nodes {
-			if member.Slots != keyspace.AllSlots {
-				statuses[i].AppliedIndex = min(statuses[i].AppliedIndex, highestIndex)
-			}
-		}
-	}
-	for i, replica := range replicas {
-		if failures[i] != nil && !slices.Contains(nodes, replica) {
-			warnings = append(warnings, describeSilentNode(replica, failures[i]))
-		}
-	}
-	return warnings
-}
-
-func describeSilentNode(member topology.Node, failure error) string {
-	return fmt.Sprintf("%s has not answered, and may have more recent data: %v", member.Name, failure)
+	return node.FetchStatuses(ctx, addresses)
 }
 
 // addOmittedNodes returns placement, or for AllowStale a copy that also has the result of findOmittedNodes.
@@ -143,35 +82,21 @@ func (f snapshotFlags) addOmittedNodes(ctx context.Context, placement *topology.
 	return extended
 }
 
-func isWaitingForOneHistory(status node.Status) bool {
-	return status.GetRecoveryState() == recovery.AwaitsOneHistory
-}
-
-// describeAppliedIndexes omits the nodes that have not answered.
-func describeAppliedIndexes(statuses []node.Status) string {
-	var descriptions []string
-	for _, status := range statuses {
-		if status.Name != "" {
-			descriptions = append(descriptions, fmt.Sprintf("%s has applied_index=%d", status.Name, status.AppliedIndex))
-		}
-	}
-	return strings.Join(descriptions, ", ")
-}
-
 func (f snapshotFlags) fetchSnapshot(ctx context.Context, placement *topology.Map, tables []string) (io.ReadCloser, error) {
 	deadline := time.Now().Add(f.Timeout)
-	nodes, warnings, err := f.listSnapshotNodes(ctx, placement)
+	plan, err := f.planSnapshot(ctx, placement)
 	// The other members report a conflict for a few seconds after its cause has been stopped.
 	for (errors.Is(err, errStoreClosed) || errors.Is(err, errHistoryConflict)) && time.Now().Before(deadline) && watch.Sleep(ctx, storePollInterval) {
-		nodes, warnings, err = f.listSnapshotNodes(ctx, placement)
+		plan, err = f.planSnapshot(ctx, placement)
 	}
 	if err != nil {
 		return nil, err
 	}
-	for _, warning := range warnings {
+	for _, warning := range plan.warnings {
 		fmt.Fprintln(os.Stderr, "warning:", warning)
 	}
-	snapshot, err := backup.FetchSnapshot(ctx, nodes, tables, f.AllowStale, f.Timeout)
+	selection := backup.Selection{Tables: tables, AllowsStale: f.AllowStale, Parts: plan.parts}
+	snapshot, err := backup.FetchSnapshot(ctx, plan.nodes, selection, f.Timeout)
 	if errors.Is(err, backup.ErrUnavailable) && !f.AllowStale {
 		return nil, fmt.Errorf("%w\nif the source is down, --allow-stale takes what a replica has", err)
 	} else if errors.Is(err, backup.ErrUnavailable) {

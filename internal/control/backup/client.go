@@ -9,8 +9,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
-	"strconv"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -26,11 +24,9 @@ const (
 	maxErrorBytes = 1 << 10
 )
 
-// FetchSnapshot returns a file with the rows of tables, or of all base tables, from the first of nodes
-// that can send one within timeout. Unless allowsStale, it has every write acknowledged before the call.
-func FetchSnapshot(ctx context.Context, nodes []topology.Node, tables []string, allowsStale bool, timeout time.Duration) (io.ReadCloser, error) {
-	query := url.Values{"table": tables, "allow_stale": {strconv.FormatBool(allowsStale)}}
-	return callNodes(ctx, nodes, timeout, http.MethodGet, snapshotRoute+"?"+query.Encode(), nil)
+// FetchSnapshot returns a file from the first of nodes that can send one within timeout.
+func FetchSnapshot(ctx context.Context, nodes []topology.Node, selection Selection, timeout time.Duration) (io.ReadCloser, error) {
+	return callNodes(ctx, nodes, timeout, http.MethodGet, snapshotRoute+"?"+selection.encodeQuery(), nil)
 }
 
 // StoreRestoreState sends state to the leader among members. It is refused unless the source was initialized

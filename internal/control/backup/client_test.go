@@ -20,13 +20,13 @@ func TestRefusalOfOneNodeDoesNotEndTheCall(t *testing.T) {
 		return topology.Node{Name: "node", HTTPAddress: server.Listener.Addr().String()}
 	}
 	foreign, emptied, healthy := startNode(http.StatusMisdirectedRequest), startNode(http.StatusUnauthorized), startNode(http.StatusOK)
-	reply, err := FetchSnapshot(t.Context(), []topology.Node{foreign, emptied, healthy}, nil, false, 0)
+	reply, err := FetchSnapshot(t.Context(), []topology.Node{foreign, emptied, healthy}, Selection{}, 0)
 	require.NoError(t, err)
 	require.NoError(t, reply.Close())
 
-	_, err = FetchSnapshot(t.Context(), []topology.Node{foreign, emptied}, nil, false, time.Hour)
+	_, err = FetchSnapshot(t.Context(), []topology.Node{foreign, emptied}, Selection{}, time.Hour)
 	require.ErrorContains(t, err, "Unauthorized")
 	require.NotErrorIs(t, err, ErrUnavailable)
-	_, err = FetchSnapshot(t.Context(), []topology.Node{startNode(http.StatusBadRequest), healthy}, nil, false, time.Hour)
+	_, err = FetchSnapshot(t.Context(), []topology.Node{startNode(http.StatusBadRequest), healthy}, Selection{}, time.Hour)
 	require.ErrorContains(t, err, "Bad Request")
 }

@@ -28,13 +28,16 @@ func (d mergedDataset) OpenSnapshot(filter change.Filter) (change.Snapshot, erro
 
 // MergeShards is a FindDataset for a replica that lacks some slots.
 func MergeShards(
-	ctx context.Context, findFeed func(*stream.Request) (stream.Feed, error), merger *stream.Merger, allowsStale bool,
+	ctx context.Context, findFeed func(*stream.Request) (stream.Feed, error), merger stream.Merger, selection Selection,
 ) (serving.Dataset, error) {
 	local, err := findFeed(&stream.Request{Filter: change.Filter{Slots: GetSettingsSlots()}})
 	if err != nil {
 		return nil, err
 	}
-	partial := stream.PartialFeed{LocalStore: local.(stream.LocalStore), Merger: merger}
-	merge, err := partial.NewSnapshotMerge(ctx, change.Filter{Slots: keyspace.AllSlots}, allowsStale)
+	if selection.Parts != nil {
+		merger.ListParts = func(keyspace.SlotRange) []stream.Part { return selection.Parts }
+	}
+	partial := stream.PartialFeed{LocalStore: local.(stream.LocalStore), Merger: &merger}
+	merge, err := partial.NewSnapshotMerge(ctx, change.Filter{Slots: keyspace.AllSlots}, selection.AllowsStale)
 	return mergedDataset{Dataset: local.(serving.Dataset), merge: merge}, err
 }

@@ -49,8 +49,8 @@ func selectTables(cfg *config.Config, requestedNames []string) ([]string, error)
 	return names, nil
 }
 
-// FindDataset returns a dataset that holds every slot. With allowsStale, it need not follow the source.
-type FindDataset func(ctx context.Context, allowsStale bool) (serving.Dataset, error)
+// FindDataset returns a dataset that holds every slot. With AllowsStale, it need not follow the source.
+type FindDataset func(ctx context.Context, selection Selection) (serving.Dataset, error)
 
 type snapshotServer struct {
 	env         *environment.Environment
@@ -92,24 +92,24 @@ func (s *snapshotServer) openSnapshot(dataset serving.Dataset, requestedTables [
 }
 
 func (s *snapshotServer) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	ctx, query := request.Context(), request.URL.Query()
+	ctx := request.Context()
 	response.Header().Set("Cache-Control", "no-store")
-	allowsStale := query.Get("allow_stale") == "true"
-	dataset, err := s.findDataset(ctx, allowsStale)
-	if err == nil && !allowsStale {
+	selection, err := decodeSelection(request.URL.Query(), s.env.Topology.Load())
+	var dataset serving.Dataset
+	if err == nil {
+		dataset, err = s.findDataset(ctx, selection)
+	}
+	if err == nil && !selection.AllowsStale {
 		err = waitForAcknowledgedWrites(ctx, s.env, dataset.GetTracker())
 	}
 	if err != nil {
-		http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		sendFailure(response, err)
 		return
 	}
 	progress := dataset.GetTracker().Load()
-	snapshot, cfg, err := s.openSnapshot(dataset, query["table"])
-	if errors.As(err, new(refusal)) {
-		http.Error(response, err.Error(), http.StatusBadRequest)
-		return
-	} else if err != nil {
-		http.Error(response, err.Error(), http.StatusServiceUnavailable)
+	snapshot, cfg, err := s.openSnapshot(dataset, selection.Tables)
+	if err != nil {
+		sendFailure(response, err)
 		return
 	}
 	defer func() { _ = snapshot.Close() }()
@@ -128,6 +128,14 @@ func (s *snapshotServer) ServeHTTP(response http.ResponseWriter, request *http.R
 		}
 		panic(http.ErrAbortHandler)
 	}
+}
+
+func sendFailure(response http.ResponseWriter, err error) {
+	code := http.StatusServiceUnavailable
+	if errors.As(err, new(refusal)) {
+		code = http.StatusBadRequest
+	}
+	http.Error(response, err.Error(), code)
 }
 
 func (s *snapshotServer) sendSnapshot(ctx context.Context, response http.ResponseWriter, header Header, snapshot change.Snapshot) error {

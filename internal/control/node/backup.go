@@ -28,10 +28,10 @@ func (n *node) registerBackupRoutes(started *startedRole) {
 		return
 	}
 	backup.RegisterSnapshotRoute(started.routes, n.env, func(
-		ctx context.Context, allowsStale bool,
+		ctx context.Context, selection backup.Selection,
 	) (serving.Dataset, error) {
 		// A store that the embedded source's nodes do not serve can have its only copy of a write. PostgreSQL has its own.
-		if allowsStale && n.env.Config.Load().Postgres == nil {
+		if selection.AllowsStale && n.env.Config.Load().Postgres == nil {
 			switch role := started.role.(type) {
 			case *source.Source:
 				return role.GetDatabase(), nil
@@ -45,7 +45,7 @@ func (n *node) registerBackupRoutes(started *startedRole) {
 		if err != nil {
 			return nil, err
 		} else if partial, isPartial := feed.(stream.PartialFeed); isPartial {
-			return backup.MergeShards(ctx, findFeed, partial.Merger, allowsStale)
+			return backup.MergeShards(ctx, findFeed, *partial.Merger, selection)
 		}
 		return feed.(serving.Dataset), nil // Both roles serve reads from their feed.
 	}, n.settings.ParseRow)
