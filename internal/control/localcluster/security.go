@@ -1,6 +1,8 @@
 package localcluster
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -14,7 +16,7 @@ const SecurityDirectoryName = "security"
 // supervisor's access to the nodes.
 func (o *Options) prepareSecurity() (security.Access, error) {
 	directory := filepath.Join(o.Directory, SecurityDirectoryName)
-	if _, err := os.Stat(directory); o.IdentityDirectory == "" && o.Host == nil && (o.IsSecure || err == nil) {
+	if _, err := os.Stat(directory); o.IdentityDirectory == "" && o.Host == nil && (o.IsSecure || !errors.Is(err, fs.ErrNotExist)) {
 		if err := security.RenewIdentity(directory); err != nil {
 			return security.Access{}, err
 		}

@@ -124,7 +124,7 @@ func (c *testCluster) tryStart(m *testMember) error {
 		FileSystem: errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.injectDiskFault)), DataDirectory: "/",
 		VolatileFileSystem: m.volatile, VolatileDirectory: "/", Logger: logger, Metrics: prometheus.NewRegistry(),
 	}
-	require.NoError(c.T, PrepareDirectory(env, machinePath))
+	require.NoError(c.T, PrepareDirectory(env, env.FileSystem.PathBase(machinePath)))
 	machine, err := openListMachine(m.name, c.history, env.FileSystem)
 	require.NoError(c.T, err)
 	machine.hasConstantLineage = c.hasConstantLineage

@@ -34,9 +34,17 @@ func getDataPath(env *environment.Environment, name string) string {
 	return env.FileSystem.PathJoin(env.DataDirectory, name)
 }
 
-func hasDataFile(env *environment.Environment, name string) bool {
-	_, err := env.FileSystem.Stat(getDataPath(env, name))
-	return err == nil
+// listDataFiles returns the names in the data directory.
+func listDataFiles(env *environment.Environment) (map[string]bool, error) {
+	names, err := env.FileSystem.List(env.DataDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("list directory=%s: %w", env.DataDirectory, err)
+	}
+	hasFile := map[string]bool{}
+	for _, name := range names {
+		hasFile[name] = true
+	}
+	return hasFile, nil
 }
 
 func writeMarker(env *environment.Environment, name string) error {
@@ -77,14 +85,19 @@ func (e restartError) Unwrap() error { return e.error }
 // StateMachine opens stateName, its file or directory in env.DataDirectory.
 func PrepareDirectory(env *environment.Environment, stateName string) error {
 	fileSystem, temporaryName := env.FileSystem, lostHistoryDirectoryName+atomicfile.TemporarySuffix
-	if err := fileSystem.RemoveAll(getDataPath(env, spoolFileName)); err != nil || !hasDataFile(env, conflictMarkerName) {
+	if err := fileSystem.RemoveAll(getDataPath(env, spoolFileName)); err != nil {
+		return err
+	}
+	hasFile, err := listDataFiles(env)
+	if err != nil || !hasFile[conflictMarkerName] {
 		return err
 	}
 	temporaryPath := getDataPath(env, temporaryName)
 	for _, name := range []string{logDirectoryName, stateName} {
-		if !hasDataFile(env, name) {
+		if !hasFile[name] {
 			continue
 		}
+		hasFile[temporaryName] = true
 		if err := atomicfile.CreateDirectory(fileSystem, temporaryPath); err != nil {
 			return err
 		}
@@ -92,9 +105,9 @@ func PrepareDirectory(env *environment.Environment, stateName string) error {
 			return err
 		}
 	}
-	if hasDataFile(env, temporaryName) {
+	if hasFile[temporaryName] {
 		lostName := lostHistoryDirectoryName
-		for number := 2; hasDataFile(env, lostName); number++ {
+		for number := 2; hasFile[lostName]; number++ {
 			lostName = fmt.Sprintf("%s-%d", lostHistoryDirectoryName, number)
 		}
 		env.Logger.Warn("setting aside a history that the cluster no longer has; delete it once it is not needed", "directory", getDataPath(env, lostName))

@@ -172,7 +172,7 @@ func TestSecondConflictKeepsFirstLostHistory(t *testing.T) {
 	env := &environment.Environment{FileSystem: vfs.NewMem(), DataDirectory: "/", Logger: slog.New(slog.DiscardHandler)}
 	expected := []string{lostHistoryDirectoryName, lostHistoryDirectoryName + "-2"}
 	for _, name := range expected {
-		require.NoError(t, errors.Join(writeFile(env.FileSystem, machinePath, []byte(name)), writeMarker(env, conflictMarkerName), PrepareDirectory(env, machinePath)))
+		require.NoError(t, errors.Join(writeFile(env.FileSystem, machinePath, []byte(name)), writeMarker(env, conflictMarkerName), PrepareDirectory(env, env.FileSystem.PathBase(machinePath))))
 	}
 	for _, name := range expected {
 		content, err := readFile(env.FileSystem, "/"+name+machinePath)

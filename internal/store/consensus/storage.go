@@ -89,8 +89,12 @@ func (n *Node) openStorage(machine StateMachine) error {
 func (n *Node) startRecovery(generations recovery.GenerationTable, evidence raftlog.Evidence,
 	matchesEvidence bool) error {
 	config, wallTime := n.buildRecoveryConfig(), n.env.Clock.ReadWallTime()
-	n.writes.hasLossMarker = hasDataFile(n.env, lossMarkerName)
-	isSecondCluster, isOnBranch := hasDataFile(n.env, secondClusterMarkerName), hasDataFile(n.env, branchMarkerName)
+	hasFile, err := listDataFiles(n.env)
+	if err != nil {
+		return err
+	}
+	n.writes.hasLossMarker = hasFile[lossMarkerName]
+	isSecondCluster, isOnBranch := hasFile[secondClusterMarkerName], hasFile[branchMarkerName]
 	if negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) && n.writes.last.Index > 0 {
 		n.recovery = recovery.NewTrusted(config, generations)
 	} else if matchesEvidence && !n.writes.hasLossMarker && !isSecondCluster && !isOnBranch {
@@ -108,7 +112,7 @@ func (n *Node) startRecovery(generations recovery.GenerationTable, evidence raft
 	}
 	var effects recovery.Effects
 	n.recovery, effects = recovery.NewUntrusted(config, generations, recovery.Disk{
-		Evidence: evidence, HasQuarantine: hasDataFile(n.env, quarantineDirectoryName), HasLostData: n.writes.hasLossMarker,
+		Evidence: evidence, HasQuarantine: hasFile[quarantineDirectoryName], HasLostData: n.writes.hasLossMarker,
 		IsSecondCluster: isSecondCluster, IsRefuted: isOnBranch,
 	}, wallTime)
 	n.performEffects(effects)
