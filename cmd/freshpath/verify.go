@@ -85,6 +85,12 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 }
 
 func (c *verifyCommand) checkReport(report *verify.Report) error {
+	var uncheckedNames []string
+	for _, cache := range report.Caches {
+		if cache.IsUnchecked {
+			uncheckedNames = append(uncheckedNames, cache.Cache)
+		}
+	}
 	switch {
 	case report.ViolationCount > 0:
 		return fmt.Errorf("violation_count=%d: answers contradict the source", report.ViolationCount)
@@ -93,6 +99,9 @@ func (c *verifyCommand) checkReport(report *verify.Report) error {
 		return exitError{cause, exitRefused}
 	case c.CanaryTable != "" && report.CanaryCount == 0:
 		return exitError{fmt.Errorf("no canary write was acknowledged: %s", report.LastSourceFailure), exitRefused}
+	case len(uncheckedNames) > 0:
+		return exitError{fmt.Errorf("caches=%v were not checked: the report names the cause, unless the sample has no "+
+			"row in their slots; --canary-table checks every cache", uncheckedNames), exitRefused}
 	}
 	return nil
 }

@@ -143,6 +143,7 @@ func (f *Fleet) predictState(table *config.Table, caches []*Node, causes []Cause
 	case len(caches) == 0:
 		return StateUnknown
 	case hasCause(CauseTableLoading, CauseTableBlocked, CauseOverloadedCache, CauseRestore) || slices.ContainsFunc(caches, isUnready),
+		hasGap(f.listActive(topology.RoleCache, ""), hasAnswered),
 		lacksBuilder && !canUseInputs, lacksReplica && (!canEscalate || path.Policy == freshness.PolicyRefuse):
 		return StateRefused
 	case age <= ComputeMaxFreshAge(f.Config, path) && lacksReplica:

@@ -81,3 +81,12 @@ func TestCountedRefusalsKeepTheCauseThatHasEnded(t *testing.T) {
 		require.Equal(t, []Cause{expected}, findPath(fleet, "prices").Causes)
 	}
 }
+
+func TestShardWithoutACacheIsRefused(t *testing.T) {
+	nodes, silent := newHealthyNodes(), stopNode(newNode("silent", topology.RoleCache, 0))
+	nodes[topology.RoleCache].Slots, silent.Slots = silent.Slots.GetPart(0, 2), silent.Slots.GetPart(1, 2)
+	requireStates(t, diagnoseNodes(nodes, silent), map[string]State{"prices": StateRefused})
+	remote := newNode("remote", topology.RoleCache, 20)
+	remote.Region = "r2"
+	requireStates(t, diagnoseNodes(nodes, silent, remote), map[string]State{"prices": StateFresh})
+}

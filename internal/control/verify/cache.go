@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -30,6 +31,8 @@ type cacheNode struct {
 	clock  clock.Clock
 	// hasConfig says that the cache has confirmed the configuration of the audit since its last failure.
 	hasConfig atomic.Bool
+	// foreignReply is the cache's last reply to checkConfig, if that says that it belongs to another cluster.
+	foreignReply atomic.Pointer[node.HTTPError]
 }
 
 // label is what an answer claims about its freshness.

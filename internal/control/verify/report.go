@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +16,10 @@ import (
 
 // maxListedViolations bounds Report.Violations for each Kind.
 const maxListedViolations = 10
+
+// maxFailureDuration is how long every read of a cache may have failed at the end of an audit. It exceeds the time
+// for which verify and a cache can have different configurations during a change.
+const maxFailureDuration = 10 * time.Second
 
 // Kind says which rule a Violation breaks.
 type Kind string
@@ -93,6 +98,12 @@ type CacheReport struct {
 	Cache string `json:"cache"`
 	Counts
 	LastFailure string `json:"last_failure,omitempty"`
+	// IsUnchecked says that the last topology lists the cache, and that no row of it was checked, or that its reads
+	// were still failing at the end.
+	IsUnchecked bool `json:"is_unchecked"`
+	isRequired  bool
+	// failingSince is zero if the last read got a reply.
+	failingSince time.Time
 }
 
 // Report is the result of an audit.
@@ -153,6 +164,19 @@ func newRecorder(registerer prometheus.Registerer) *recorder {
 	}
 }
 
+// requireCaches makes caches the ones of which the Report must have checked rows.
+func (r *recorder) requireCaches(caches []*cacheNode) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, report := range r.caches {
+		report.isRequired = false
+	}
+	for _, cache := range caches {
+		r.caches[cache.Name] = cmp.Or(r.caches[cache.Name], &CacheReport{Cache: cache.Name})
+		r.caches[cache.Name].isRequired = true
+	}
+}
+
 // updateReports calls update under the lock. The CacheReport of an empty cache is discarded.
 func (r *recorder) updateReports(table *config.Table, cache string, update func(*TableReport, *CacheReport)) {
 	r.mutex.Lock()
@@ -177,6 +201,11 @@ func (r *recorder) countRows(table *config.Table, cache string, result outcome, 
 	r.updateReports(table, cache, func(tableReport *TableReport, cacheReport *CacheReport) {
 		for _, counts := range []*Counts{&r.totals.Counts, &tableReport.Counts, &cacheReport.Counts} {
 			counts.addOutcome(result, rowCount)
+		}
+		if result != outcomeFailed {
+			cacheReport.failingSince = time.Time{}
+		} else if cacheReport.failingSince.IsZero() {
+			cacheReport.failingSince = time.Now()
 		}
 	})
 }
@@ -231,8 +260,10 @@ func (r *recorder) buildReport() Report {
 		report.Tables = append(report.Tables, *r.tables[name])
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.caches)) {
-		if name != "" {
-			report.Caches = append(report.Caches, *r.caches[name])
+		if cache := *r.caches[name]; name != "" {
+			isFailing := !cache.failingSince.IsZero() && time.Since(cache.failingSince) > maxFailureDuration
+			cache.IsUnchecked = cache.isRequired && (cache.CheckedCount == 0 || isFailing)
+			report.Caches = append(report.Caches, cache)
 		}
 	}
 	return report

@@ -142,9 +142,13 @@ func (v *verifier) runAudit(ctx context.Context) error {
 	defer cancel()
 	placement := v.Document.Topology
 	a := &audit{verifier: v, document: v.Document, config: cfg, endAudit: cancel}
-	for _, member := range placement.SelectNodes(func(n *topology.Node) bool { return n.Role == topology.RoleCache }) {
-		a.caches = append(a.caches, &cacheNode{Node: member, client: v.httpClient, clock: v.clock})
+	// A drained cache still answers its clients.
+	for _, member := range placement.ListAllNodes() {
+		if member.Role == topology.RoleCache && member.State != topology.StateJoining {
+			a.caches = append(a.caches, &cacheNode{Node: member, client: v.httpClient, clock: v.clock})
+		}
 	}
+	v.requireCaches(a.caches)
 	var tasks sync.WaitGroup
 	if v.CanaryTable != "" {
 		table, err := a.openCanary()
@@ -159,13 +163,25 @@ func (v *verifier) runAudit(ctx context.Context) error {
 	}
 	for watch.Sleep(ctx, settingsInterval) {
 		v.Document = fleet.FetchLaterDocument(ctx, v.Document)
-		if v.Document.ConfigVersion != a.document.ConfigVersion || v.Document.Topology.Version != placement.Version ||
+		if err = a.checkClusterIsSame(); err != nil || v.Document.ConfigVersion != a.document.ConfigVersion || v.Document.Topology.Version != placement.Version ||
 			v.Document.GetClusterVersion() != a.document.GetClusterVersion() {
 			cancel()
 		}
 	}
 	tasks.Wait()
-	return nil
+	return err
+}
+
+// checkClusterIsSame fails if a cache belongs to another cluster, as after a restore, and none to the audited one.
+func (a *audit) checkClusterIsSame() (err error) {
+	for _, cache := range a.caches {
+		if reply := cache.foreignReply.Load(); reply != nil {
+			err = fmt.Errorf("another cluster has replaced the audited one, so start verify again: cache=%s: %w", cache.Name, reply)
+		} else if cache.hasConfig.Load() {
+			return nil
+		}
+	}
+	return err
 }
 
 // checkConfig fails unless cache serves with the budgets and views of a.
@@ -175,6 +191,11 @@ func (a *audit) checkConfig(ctx context.Context, cache *cacheNode) error {
 		err = fmt.Errorf("the cache has config_version=%d, expected %d", status.Config, a.document.ConfigVersion)
 	}
 	cache.hasConfig.Store(err == nil)
+	reply, _ := errors.AsType[*node.HTTPError](err)
+	if reply != nil && reply.StatusCode != http.StatusMisdirectedRequest {
+		reply = nil
+	}
+	cache.foreignReply.Store(reply)
 	return err
 }
 
@@ -220,7 +241,7 @@ func (a *audit) addDiagnosis(ctx context.Context, table *config.Table, violation
 	a.surveyMutex.Lock()
 	defer a.surveyMutex.Unlock()
 	if a.survey == nil || time.Since(a.survey.SurveyedAt) > surveyInterval {
-		a.survey, _ = node.SurveyFleet(ctx, a.config, a.document.Topology.Nodes)
+		a.survey, _ = node.SurveyFleet(ctx, a.config, a.document.Topology.ListAllNodes())
 	}
 	cache := a.survey.FindNode(violation.Cache)
 	for _, hop := range a.survey.TraceRoute(cache, table) {
