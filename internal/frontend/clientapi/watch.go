@@ -43,7 +43,7 @@ type receivedPoll struct {
 }
 
 func (t *watchTable) servePoll(call wire.Call) {
-	poll, err := rowwatch.DecodePoll(bytes.Clone(call.Payload))
+	poll, err := rowwatch.DecodePoll(call.Payload)
 	if err != nil {
 		call.Fail(err)
 		return
@@ -70,6 +70,11 @@ func (t *watchTable) servePoll(call wire.Call) {
 
 // openWatch requires the mutex.
 func (t *watchTable) openWatch(poll *rowwatch.Poll, first receivedPoll) {
+	// The keys alias the payload, which is valid only during the call and can be far larger than they are.
+	for i := range poll.Request.Targets {
+		target := &poll.Request.Targets[i]
+		target.Key = bytes.Clone(target.Key)
+	}
 	opened, err := t.service.OpenWatch(t.principal, poll.Request)
 	if err != nil {
 		t.replyWithFailure(first, err)

@@ -1,0 +1,60 @@
+package clientapi
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
+	"github.com/betterfield/freshpath/internal/testing/fakecache"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// echoingWatcher has watches that keep their request, and return its first key as a row.
+type echoingWatcher struct{ lookup.Reader }
+
+type echoingWatch struct{ request rowwatch.Request }
+
+func (echoingWatcher) OpenWatch(request rowwatch.Request, _ func(*config.Table) error) (rowwatch.Watch, error) {
+	return &echoingWatch{request}, nil
+}
+
+func (w *echoingWatch) ReadUpdate(context.Context, time.Duration) (rowwatch.Update, error) {
+	return rowwatch.Update{Steps: []rowwatch.Step{{Rows: []rowwatch.Row{{Key: w.request.Targets[0].Key}}}}}, nil
+}
+
+func (*echoingWatch) Close() {}
+
+func measureLiveHeap() int {
+	// The second collection empties the pools.
+	runtime.GC()
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+func TestWatchKeepsOnlyTheKeysOfItsRequest(t *testing.T) {
+	const watchCount, fieldBytes, unknownTag, fieldsOffset = 32, 4 << 20, 900, 3
+	caller := dialServer(t, false, func(env *environment.Environment) lookup.Reader { return echoingWatcher{fakecache.New(env)} })
+	initialBytes := measureLiveHeap()
+	for id := range uint64(watchCount) {
+		poll := rowwatch.Poll{ID: id, Request: rowwatch.Request{Targets: []rowwatch.Target{{Key: []byte("price:a")}}}}
+		request := slices.Insert(poll.AppendTo(nil), fieldsOffset, codec.AppendBytesField(nil, unknownTag, make([]byte, fieldBytes))...)
+		_, err := caller.Call(t.Context(), discovery.MethodWatch, wire.EncodeBytes(request))
+		require.NoError(t, err)
+	}
+	require.Less(t, measureLiveHeap()-initialBytes, watchCount*fieldBytes/4)
+	reply, err := caller.Call(t.Context(), discovery.MethodWatch, new(rowwatch.Poll).AppendTo)
+	require.NoError(t, err)
+	require.Contains(t, string(reply), "price:a")
+}
