@@ -152,23 +152,13 @@ func identifyPeer(state *tls.ConnectionState) *Principal {
 	return anonymous
 }
 
-// AcceptTLS performs the handshake of socket, from which prefix was read, and closes it on failure.
-// The returned context is for GetPrincipal.
-func (g *Guard) AcceptTLS(ctx context.Context, socket net.Conn, prefix []byte) (context.Context, *tlsconn.Conn, error) {
-	conn, err := tlsconn.Accept(ctx, socket, prefix, g.identity.serverConfig)
-	if err != nil {
-		g.failures.WithLabelValues("handshake").Inc()
-		return ctx, nil, err
-	}
-	return context.WithValue(ctx, principalKey{}, identifyPeer(new(conn.GetState()))), conn, nil
-}
-
 // RequireTLS implements wire.Guard.
 func (g *Guard) RequireTLS(serve func(context.Context, net.Conn)) func(context.Context, net.Conn) {
 	return func(ctx context.Context, socket net.Conn) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		context.AfterFunc(ctx, func() { _ = socket.Close() })
+		g.ChargeSocket(ctx)
 		timeout := time.AfterFunc(tlsconn.HandshakeTimeout, cancel)
 		prefix := make([]byte, 1)
 		switch _, err := io.ReadFull(socket, prefix); {

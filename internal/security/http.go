@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -28,15 +27,6 @@ const keyRoutePrefix = "/v1/keys/"
 
 // HTTPChallenges are the WWW-Authenticate headers of a 401.
 var HTTPChallenges = []string{`Basic realm="freshpath"`, `Bearer realm="freshpath"`}
-
-// WrapListener returns listener with TLS, unless g is nil. It offers no HTTP/2, whose streams could not
-// expire one by one.
-func (g *Guard) WrapListener(listener net.Listener) net.Listener {
-	if g == nil {
-		return listener
-	}
-	return tls.NewListener(listener, g.identity.serverConfig)
-}
 
 // WrapHandler refuses what a web page has sent, and what the request's credential does not allow. It passes the
 // credential to the connection's RevocationWatcher.

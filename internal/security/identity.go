@@ -72,6 +72,7 @@ func loadIdentity(directory string) (*Identity, error) {
 		Certificates: clientConfig.Certificates, MinVersion: tls.VersionTLS12, DynamicRecordSizingDisabled: true,
 		// A client has no certificate, and Guard decides what a connection without one may do.
 		ClientAuth: tls.VerifyClientCertIfGiven, ClientCAs: clientConfig.RootCAs,
+		GetConfigForClient: waitForHandshakeTurn,
 	}}
 	if identity.expiresAt, err = verifyCertificate(certificate, clientConfig.RootCAs); err != nil {
 		return nil, fmt.Errorf("%s: %w", certificateFileName, err)

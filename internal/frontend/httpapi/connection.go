@@ -99,6 +99,7 @@ func (c *connection) serve() {
 }
 
 func (c *connection) negotiateTLS() (isEstablished bool) {
+	c.server.env.Guard.ChargeSocket(c.ctx)
 	_ = c.socket.SetReadDeadline(time.Now().Add(tlsconn.HandshakeTimeout))
 	prefix := make([]byte, 1)
 	if _, err := io.ReadFull(c.socket, prefix); err != nil {

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,11 +26,7 @@ func ServeStreamingRoutes(ctx context.Context, env *environment.Environment, lis
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: headerTimeout + bodyTimeout, WriteTimeout: idleTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(env.Logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			socket := conn
-			if encrypted, isEncrypted := conn.(*tls.Conn); isEncrypted {
-				socket = encrypted.NetConn() // Closing the session could block.
-			}
-			ctx = limit.AdmitSocket(ctx, socket)
+			ctx, socket := env.Guard.AdmitHTTPConnection(ctx, limit, conn)
 			revocation, ctx := security.NewRevocationWatcher(ctx, func() { abortSocket(socket) })
 			releases.Store(conn, func() {
 				revocation.Close()

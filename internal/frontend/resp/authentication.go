@@ -34,6 +34,7 @@ func (s *Server) negotiateProtocol(ctx context.Context, socket net.Conn) (_ cont
 	guard, rawSocket := s.env.Guard, socket
 	closeSocket := func() { _ = rawSocket.Close() }
 	if guard != nil {
+		guard.ChargeSocket(ctx)
 		defer time.AfterFunc(authenticationTimeout, closeSocket).Stop()
 	}
 	defer context.AfterFunc(ctx, closeSocket)()

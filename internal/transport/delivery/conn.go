@@ -85,6 +85,9 @@ func (c *Conn) EnableEncryption(session *tlsconn.Conn) {
 	c.inputMarks, c.hasPartialRequest = c.inputMarks[:0], false
 }
 
+// GetRawConn implements descriptors.RawSocket.
+func (c *Conn) GetRawConn() syscall.RawConn { return c.raw }
+
 // SetExpiry sets the expiry of the following writes.
 func (c *Conn) SetExpiry(expiresAt clock.Time) { c.expiresAt = expiresAt }
 

@@ -12,12 +12,15 @@ const refusalDivisor = 16
 
 // ConnectionLimit bounds the open sockets of one listener. At the limit, a new connection replaces the
 // oldest that is closing, or else that has not authenticated, so such sockets keep no peer or client out.
+// It also bounds the memory of those that have not authenticated, and orders their handshakes.
 type ConnectionLimit struct {
 	maxCount int
 
 	mutex sync.Mutex
 	// Each list holds *Slot values, the oldest first.
 	unauthenticated, authenticated, closing, refused list.List
+	smallCharges, largeCharges                       chargeClass
+	handshakes                                       handshakeQueue
 }
 
 // Slot is the part of a ConnectionLimit that one socket holds.
@@ -30,6 +33,8 @@ type Slot struct {
 	// queue holds element. It is nil once the socket is closed.
 	queue   *list.List
 	element *list.Element
+	charge  charge
+	wait    handshakeWait
 }
 
 // NewConnectionLimit returns a limit of maxCount connections, apart from the refused ones.
@@ -100,6 +105,15 @@ func (s *Slot) moveTo(queue *list.List) {
 	if queue != nil {
 		s.element = queue.PushBack(s)
 	}
+	if !s.isUnauthenticated() {
+		s.setCharge(0)
+		s.endHandshakeWait()
+	}
+}
+
+// isUnauthenticated requires the limit's mutex. It is false once the socket is closed.
+func (s *Slot) isUnauthenticated() bool {
+	return s.queue == &s.limit.unauthenticated || s.queue == &s.limit.refused
 }
 
 // MarkAuthenticated keeps the connection from being replaced. Without security, its first request counts

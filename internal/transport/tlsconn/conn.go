@@ -39,6 +39,8 @@ type Conn struct {
 	reader  recordReader
 	writer  recordWriter
 	state   *tls.ConnectionState
+	// onInput is the argument of ObserveInput, or nil.
+	onInput func(byteCount int) bool
 }
 
 // GetState returns the result of the handshake.
@@ -79,7 +81,19 @@ func (c *Conn) readSocket(scratch []byte) error {
 func (c *Conn) AcquireSpace() []byte { return c.input.AcquireSpace(inputPool)[:maxReadBytes] }
 
 // Feed takes the first byteCount bytes, possibly none, of the result of AcquireSpace.
-func (c *Conn) Feed(byteCount int) { c.input.Extend(byteCount) }
+func (c *Conn) Feed(byteCount int) {
+	if c.input.Extend(byteCount); c.onInput != nil && byteCount > 0 && !c.onInput(byteCount) {
+		c.onInput = nil
+	}
+}
+
+// ObserveInput makes the reader call onInput with the size of each part of ciphertext, until it returns false.
+// The first part is what has arrived with the handshake.
+func (c *Conn) ObserveInput(onInput func(byteCount int) bool) {
+	if len(c.input.Data) == 0 || onInput(len(c.input.Data)) {
+		c.onInput = onInput
+	}
+}
 
 // HasInput reports whether c holds input that ReadFed has not returned, which can be an incomplete record.
 func (c *Conn) HasInput() bool {
