@@ -105,6 +105,8 @@ func parsePostgresTable(field yamlfile.Field) PostgresTable {
 	fields := field.GetMapping("from", "key", "columns", "value")
 	table := PostgresTable{From: fields["from"].Require().ParseString()}
 	table.KeyLiterals, table.KeyColumns = parseKeyTemplate(fields["key"])
+	fields["columns"].RejectEmpty("serve every column; to serve only a row's existence, list a column of its key")
+	fields["value"].RejectEmpty("serve the columns as a JSON object")
 	for _, item := range fields["columns"].ListItems() {
 		column := item.ParseString()
 		if slices.Contains(table.Columns, column) {

@@ -47,6 +47,11 @@ func Parse(field yamlfile.Field) *Definition {
 	if !field.IsSet() || !p.parseFrom(fields["from"]) {
 		return p.definition
 	}
+	fields["where"].RejectEmpty("keep every row")
+	fields["select"].RejectEmpty("select the whole row")
+	for _, name := range []string{"aggregate", "top", "order_by"} {
+		fields[name].RejectEmpty("give each row its own key")
+	}
 	if split := fields["split"]; split.IsSet() {
 		if definition.from.splitsAtFirst = true; p.readText(split) != "first" {
 			split.Fail("expected first")

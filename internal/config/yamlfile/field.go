@@ -135,6 +135,15 @@ func (f Field) Require() Field {
 	return f
 }
 
+// RejectEmpty refuses, unless it is stored, a field that is written with null, an empty text or an empty list. Such a
+// field counts as omitted, and omittedMeaning says what that does.
+func (f Field) RejectEmpty(omittedMeaning string) {
+	if f.Node != nil && f.Node.Kind != yaml.MappingNode &&
+		(!f.IsSet() || len(f.Node.Content) == 0 && strings.TrimSpace(f.Node.Value) == "") {
+		f.FailUnlessStored("the field is empty; give it a value, or remove it to %s", omittedMeaning)
+	}
+}
+
 func (f Field) newChild(name, path string, line int, node *yaml.Node) Field {
 	if node != nil && node.Kind == yaml.AliasNode {
 		node = node.Alias
