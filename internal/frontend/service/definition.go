@@ -30,9 +30,17 @@ func (s *Service) rebindItems(read *Read) (hasPendingItem bool) {
 		if item.Code != lookup.CodeOtherDefinition {
 			continue
 		}
-		if table := current.findReplacement(read.Catalog, item.Key); table != nil {
-			item.Answer, item.DefinitionID, hasPendingItem = lookup.Answer{}, table.definitionID, true
+		table := current.findReplacement(read.Catalog, item.Key)
+		if table == nil {
+			continue
 		}
+		if read.Batch.Range.IsSet() {
+			if err := read.rebindPage(i, table); err != nil {
+				item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
+				continue
+			}
+		}
+		item.Answer, item.DefinitionID, hasPendingItem = lookup.Answer{}, table.definitionID, true
 	}
 	for i := 0; i < len(read.Batch.Items) && hasPendingItem; i++ {
 		// The keys that were to be aligned with a refused one get another attempt too.

@@ -53,12 +53,22 @@ func (r *Read) AddPage(request *PageRequest) {
 	r.Batch.AddKey(r.prefixes[start:len(r.prefixes):len(r.prefixes)], request.floor)
 	r.Batch.Items[len(r.Batch.Items)-1].DefinitionID = request.table.definitionID
 	r.Batch.EndRequest()
-	r.Routes = append(r.Routes, request.table.route)
+	r.Routes, r.pageTables = append(r.Routes, request.table.route), append(r.pageTables, request.table)
 }
 
 // DescribePage returns what turns the page at itemIndex into keys and a cursor.
 func (s *Service) DescribePage(read *Read, itemIndex int) paging.Table {
-	// AddPage has found the table under the same Catalog.
-	table, _ := read.Catalog.findTable(read.Batch.Items[itemIndex].Key)
-	return s.describePages(table)
+	return s.describePages(read.pageTables[itemIndex])
+}
+
+// rebindPage makes table that of the page at itemIndex, unless ResolvePage would reject the page's query under it.
+func (r *Read) rebindPage(itemIndex int, table *tableEntry) error {
+	if err := table.definition.CheckPrefix(r.Batch.Items[itemIndex].Key); err != nil {
+		return err
+	}
+	if r.Batch.Range.HasStart && table.definitionID != r.pageTables[itemIndex].definitionID {
+		return paging.ErrInvalidCursor
+	}
+	r.pageTables[itemIndex] = table
+	return nil
 }

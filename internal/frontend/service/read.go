@@ -25,6 +25,8 @@ type Read struct {
 	StartedAt clock.Time
 	// prefixes holds the keys of the items of AddPage.
 	prefixes []byte
+	// pageTables holds the table of each of those items, under the definition to which it is bound.
+	pageTables []*tableEntry
 }
 
 // BeginRead gives an empty read the current Catalog, the delivery reserve and the budget for reply memory.
@@ -36,7 +38,8 @@ func (s *Service) BeginRead(read *Read) {
 // Reset empties r and releases its values.
 func (r *Read) Reset() {
 	r.Batch.Reset()
-	r.Routes, r.prefixes = r.Routes[:0], r.prefixes[:0]
+	clear(r.pageTables)
+	r.Routes, r.prefixes, r.pageTables = r.Routes[:0], r.prefixes[:0], r.pageTables[:0]
 }
 
 // ConvertBudget returns the lookup.RequestHeader.Budget for a positive number of milliseconds. It saturates.
