@@ -6,18 +6,32 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/betterfield/freshpath/internal/frontend/service"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
 // minHazardSweepCount is the size from which hazards removes finished reads.
 const minHazardSweepCount = 4096
 
-// hazards finds the queued reads that a write could change. Such a read may be repeated until its
-// reply is made, so the write is held until then. FGET and FMGET hold nothing: their session is explicit.
+// barrier holds the sequences that follow the last reads that a write could change.
+type barrier struct {
+	// replySequence follows a session read. It is repeated until it meets the floors of the earlier commands, so the
+	// write is held until its reply is made.
+	replySequence uint64
+	// lookupSequence follows an FGET, FMGET or FRANGE, which holds the write only until it has its answers. Its reply
+	// waits for earlier commits, so holding the write until then would serialize those of a shared connection.
+	lookupSequence uint64
+}
+
+func (b barrier) mergeWith(other barrier) barrier {
+	return barrier{max(b.replySequence, other.replySequence), max(b.lookupSequence, other.lookupSequence)}
+}
+
+// hazards finds the queued reads that a write could change.
 type hazards struct {
-	// keyReads maps the hash of a base key, and viewReads a path, to the sequence that follows the
-	// last read. Any row of a view may depend on any key of its inputs.
-	keyReads   map[uint64]uint64
-	viewReads  map[service.PathID]uint64
+	// keyReads has the hash of a base key or of a page's partition prefix, and viewReads a path. Any row of a view
+	// may depend on any key of its inputs.
+	keyReads   map[uint64]barrier
+	viewReads  map[service.PathID]barrier
 	sweepCount int
 }
 
@@ -31,25 +45,32 @@ func (h *hazards) reset() {
 // recordJob notes the remaining reads of j and sets the barrier of each of its writes.
 func (h *hazards) recordJob(j *job) {
 	for i := j.encodedCount; i < len(j.commands); i++ {
-		switch c := &j.commands[i]; {
+		switch c, nextSequence := &j.commands[i], j.firstSequence+uint64(i)+1; {
 		case c.kind.isSessionRead():
-			h.recordRead(j, c, j.firstSequence+uint64(i)+1)
+			h.recordRead(j, c, barrier{replySequence: nextSequence})
+		case c.kind.isRead():
+			h.recordRead(j, c, barrier{lookupSequence: nextSequence})
 		case c.kind == kindWrite:
 			h.setBarrier(j.writes[c.start])
 		}
 	}
 }
 
-func (h *hazards) recordRead(j *job, c *command, nextSequence uint64) {
+func (h *hazards) recordRead(j *job, c *command, added barrier) {
 	if h.keyReads == nil {
-		h.keyReads, h.viewReads = map[uint64]uint64{}, map[service.PathID]uint64{}
+		h.keyReads, h.viewReads = map[uint64]barrier{}, map[service.PathID]barrier{}
 	}
 	for i := int(c.start); i < int(c.end); i++ {
 		if route := j.Routes[i]; route.IsView {
-			h.viewReads[route.Path] = nextSequence
-		} else {
-			h.keyReads[xxh3.Hash(j.Batch.Items[i].Key)] = nextSequence
+			h.viewReads[route.Path] = h.viewReads[route.Path].mergeWith(added)
+			continue
 		}
+		key := j.Batch.Items[i].Key
+		if c.kind == kindFRange {
+			key = keyspace.GetPartitionPrefix(key)
+		}
+		hash := xxh3.Hash(key)
+		h.keyReads[hash] = h.keyReads[hash].mergeWith(added)
 	}
 }
 
@@ -58,17 +79,54 @@ func (h *hazards) setBarrier(w *write) {
 		return
 	}
 	for i := range w.request.Writes {
-		w.barrierSequence = max(w.barrierSequence, h.keyReads[xxh3.Hash(w.request.Writes[i].Key)])
+		key := w.request.Writes[i].Key
+		w.barrier = w.barrier.mergeWith(h.keyReads[xxh3.Hash(key)])
+		if prefix := keyspace.GetPartitionPrefix(key); prefix != nil {
+			w.barrier.lookupSequence = max(w.barrier.lookupSequence, h.keyReads[xxh3.Hash(prefix)].lookupSequence)
+		}
 	}
 	for _, path := range w.paths.Written {
-		w.barrierSequence = max(w.barrierSequence, h.viewReads[path])
+		w.barrier = w.barrier.mergeWith(h.viewReads[path])
 	}
 }
 
 // removeEncoded keeps keyReads within twice the number of queued keys.
 func (h *hazards) removeEncoded(encodedSequence uint64) {
 	if len(h.keyReads) > max(h.sweepCount, minHazardSweepCount) {
-		maps.DeleteFunc(h.keyReads, func(_, nextSequence uint64) bool { return nextSequence <= encodedSequence })
+		maps.DeleteFunc(h.keyReads, func(_ uint64, last barrier) bool {
+			return max(last.replySequence, last.lookupSequence) <= encodedSequence
+		})
 		h.sweepCount = 2 * len(h.keyReads)
 	}
+}
+
+// hasPassed reports whether no read before b still needs a lookup or a reply. It requires mutex.
+func (q *queue) hasPassed(b barrier) bool {
+	if b.replySequence > q.encodedSequence {
+		return false
+	}
+	if b.lookupSequence <= max(q.encodedSequence, q.overtakenSequence) {
+		return true
+	}
+	for _, j := range q.jobs {
+		if j.firstSequence >= b.lookupSequence {
+			break
+		} else if !j.hasAnswers.Load() {
+			return false
+		}
+	}
+	return true
+}
+
+// listOvertakenReads returns the reads of those jobs whose keys a later write of the connection may have changed.
+func (q *queue) listOvertakenReads(jobs []*job) (reads []*service.Read) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, j := range jobs {
+		// A job of session reads is never overtaken by a write of its own keys.
+		if j.firstSequence+uint64(j.encodedCount) < q.overtakenSequence && !j.Batch.RequiresFresh && !j.isTransaction {
+			reads = append(reads, &j.Read)
+		}
+	}
+	return reads
 }

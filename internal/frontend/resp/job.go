@@ -89,7 +89,9 @@ type job struct {
 	// nextRequest is Batch.NextRequest. The queue closes it when another job follows.
 	nextRequest chan struct{}
 	// isReading says that Batch belongs to the goroutine that runs ReadPending.
-	isReading                          atomic.Bool
+	isReading atomic.Bool
+	// hasAnswers says that the first lookup has ended, and that no labeled read needs another unless it ages.
+	hasAnswers                         atomic.Bool
 	queuedBytes, writeCost, valueBytes int
 }
 

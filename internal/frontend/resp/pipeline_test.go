@@ -38,7 +38,7 @@ func TestPipelinedCommandsOverlap(t *testing.T) {
 		c.sendCommands("GET stock:hit", "GET rec:miss", "FCOMMIT SET price:a 1")
 		require.Equal(t, []string{"s"}, c.readReplies(1))
 		require.Zero(t, time.Since(start), "a hit does not wait for a later miss")
-		for _, command := range []string{"FGET price:miss", "FCOMMIT SET price:miss 2", "PING", "GET rec:miss", "FCOMMIT DEL price:a"} {
+		for _, command := range []string{"FGET price:miss", "FCOMMIT SET price:other 2", "PING", "GET rec:miss", "FCOMMIT DEL price:a"} {
 			c.sendCommands(command)
 			synctest.Wait()
 		}

@@ -44,6 +44,8 @@ type queue struct {
 	heldWrites []*write
 	// encodedSequence is the number of the first command whose reply is not made.
 	encodedSequence uint64
+	// overtakenSequence is the highest barrier.lookupSequence of a submitted write.
+	overtakenSequence uint64
 	// floors is a recent copy of the writer's.
 	floors service.PathFloors
 }
@@ -107,6 +109,7 @@ func (c *connection) enqueueJob(j *job, isComplete bool) {
 		j.Batch.NextRequest = j.nextRequest
 	}
 	c.hazards.recordJob(j)
+	j.hasAnswers.Store(false)
 	if isComplete {
 		q.accountValues(j)
 	}
@@ -148,7 +151,7 @@ func (c *connection) appendJob(j *job) (isFirst bool) {
 	q.writeCost += j.writeCost
 	q.chargeMemory()
 	for _, w := range j.writes {
-		if len(q.heldWrites) == 0 && w.barrierSequence <= q.encodedSequence {
+		if len(q.heldWrites) == 0 && q.hasPassed(w.barrier) {
 			c.submitWrite(w)
 		} else {
 			retainRequest(&w.request)
@@ -159,7 +162,9 @@ func (c *connection) appendJob(j *job) (isFirst bool) {
 	return isFirst
 }
 
+// submitWrite requires queue.mutex.
 func (c *connection) submitWrite(w *write) {
+	c.queue.overtakenSequence = max(c.queue.overtakenSequence, w.barrier.lookupSequence)
 	c.sequence.Submit(&w.request, func(result commit.Result) {
 		w.result.CompareAndSwap(nil, &result)
 		signal(c.queue.progressed)
@@ -188,6 +193,7 @@ func (q *queue) accountValues(j *job) {
 		j.valueBytes = valueBytes
 		q.valueBytes += valueBytes
 		q.chargeMemory()
+		j.hasAnswers.Store(!j.sharesSizeLimit())
 	}
 	j.Batch.Arena.ReleaseValues()
 }
@@ -272,7 +278,7 @@ func (c *connection) advanceQueue() (jobs []*job, isDrained bool) {
 
 func (c *connection) submitHeldWrites() {
 	q := &c.queue
-	for len(q.heldWrites) > 0 && q.heldWrites[0].barrierSequence <= q.encodedSequence {
+	for len(q.heldWrites) > 0 && q.hasPassed(q.heldWrites[0].barrier) {
 		w := q.heldWrites[0]
 		q.heldWrites[0], q.heldWrites = nil, q.heldWrites[1:]
 		c.submitWrite(w)

@@ -78,9 +78,11 @@ func (r *repeater) repeatReads(c *connection, jobs []*job) {
 	hasTimedOut := c.server.service.ReadAgain(c.ctx, &r.Repeat, head.deadline)
 	isShared := len(r.commands) > 1 && isOversized(&r.Batch)
 	r.isOneByOne = r.isOneByOne || isShared
+	overtaken := c.queue.listOvertakenReads(jobs)
+	r.RefuseChangedAnswers(overtaken)
 	// A refusal can be due to another command's size or deadline.
 	c.server.service.ReplaceAnswers(&r.Repeat, func(read *service.Read) bool {
-		return isShared || hasTimedOut && read != &head.Read
+		return (isShared || hasTimedOut && read != &head.Read) && !slices.Contains(overtaken, read)
 	})
 	for _, repeated := range r.commands {
 		if repeated.repeatCount < math.MaxUint8 {

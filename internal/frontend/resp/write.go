@@ -35,9 +35,9 @@ type write struct {
 	// hasJSONErrors makes the text of a failure JSON.
 	hasJSONErrors bool
 	paths         service.AffectedPaths
-	// barrierSequence is the command before which all replies must be made before the submission.
-	barrierSequence uint64
-	result          atomic.Pointer[commit.Result]
+	// barrier precedes the submission.
+	barrier barrier
+	result  atomic.Pointer[commit.Result]
 }
 
 // addWrite adds a transaction. commit.Sequence reports an invalid one.

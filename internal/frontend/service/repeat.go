@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -101,6 +102,24 @@ func (s *Service) ReadAgain(ctx context.Context, repeat *Repeat, deadline time.T
 		s.Reader.ReadPending(ctx, &repeat.Batch)
 	}
 	return ctx.Err() != nil
+}
+
+// RefuseChangedAnswers follows ReadAgain. For the keys of reads, the repeat may only renew the age of an answer.
+func (p *Repeat) RefuseChangedAnswers(reads []*Read) {
+	for _, group := range p.groups {
+		if !slices.Contains(reads, group.read) {
+			continue
+		}
+		for i := group.start; i < group.end; i++ {
+			repeated, earlier := &p.Batch.Items[i].Answer, &group.read.Batch.Items[p.itemIndexes[i]].Answer
+			if repeated.State == lookup.StateAnswered && (earlier.State != lookup.StateAnswered ||
+				repeated.Found != earlier.Found || repeated.Version != earlier.Version ||
+				!bytes.Equal(repeated.Value, earlier.Value)) {
+				repeated.RefuseWithCode(lookup.CodeBudgetExceeded, "the answer aged behind earlier commands of this "+
+					"connection, and a later write of the connection may have changed the row")
+			}
+		}
+	}
 }
 
 // ReplaceAnswers follows ReadAgain. If getsAnotherRepeat holds for a read, its refused keys become pending.
