@@ -22,13 +22,15 @@ type Typing struct {
 	ChangedAt map[string]freshness.CommitIndex `json:"changed_at,omitempty"`
 	// UntypedViews names the views that were written for a release without types, and are migrated.
 	UntypedViews []string `json:"untyped_views,omitempty"`
+	// HasCanonicalText is that of each viewlang.Definition. It needs version.Bindings.
+	HasCanonicalText bool `json:"has_canonical_text,omitempty"`
 }
 
 // Equals reports whether t and other have the same content.
 func (t Typing) Equals(other Typing) bool {
 	hasTables := len(t.Tables)+len(other.Tables) > 0
 	return slices.Equal(t.UntypedViews, other.UntypedViews) && maps.Equal(t.ChangedAt, other.ChangedAt) &&
-		(!hasTables || reflect.DeepEqual(t.Tables, other.Tables))
+		t.HasCanonicalText == other.HasCanonicalText && (!hasTables || reflect.DeepEqual(t.Tables, other.Tables))
 }
 
 // MarkChanges returns t with its ChangedAt. t replaces previous, and has the columns as of index.
@@ -98,6 +100,7 @@ type Migration struct {
 	View string
 	// Summary is one line, and YAML is empty or the entry of `views` to paste.
 	Summary, YAML string
+	Migrated      *View
 }
 
 // ListMigrations returns one for each view of c that would change, or would need a manual edit.
@@ -109,7 +112,7 @@ func (c *Config) ListMigrations() (migrations []Migration) {
 		}
 		addMigration := func(outcome, yamlText string) {
 			summary := fmt.Sprintf("if view %s was written for cd0fa5f or earlier, an upgraded cluster %s", view.Name, outcome)
-			migrations = append(migrations, Migration{View: view.Name, Summary: summary, YAML: yamlText})
+			migrations = append(migrations, Migration{View: view.Name, Summary: summary, YAML: yamlText, Migrated: view})
 		}
 		if len(view.Mistakes) > 0 {
 			addMigration(fmt.Sprintf("refuses it until this is repaired: %v", view.Mistakes[0]), view.MigratedYAML)

@@ -32,6 +32,7 @@ func (b *builder) compileView(view *View) {
 	for _, name := range view.Inputs {
 		inputs[name] = b.findTable(name).Schema
 	}
+	view.HasCanonicalText = b.config.Typing.HasCanonicalText
 	schema, mistakes := view.Compile(inputs)
 	field := declaration.field
 	view.IsUntyped = !declaration.isDefault && b.config.Typing.isUntyped(view.Name) &&

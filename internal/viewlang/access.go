@@ -64,6 +64,9 @@ func (c *compiler) compileCollection(parent, node ast.Node) (collection *program
 func (c *compiler) compileMemberName(parent, node ast.Node) *program {
 	if c.compileNode(node).valueType.isQuoted {
 		return c.compileAsText(parent, node)
+	} else if name := c.compileNode(node); name.valueType.hasWriterSpelling() {
+		// A name has the spelling of its writer, as a key of text has.
+		return name.convertToText(parent).checkTypes(parent, typeOrdered|typeNull)
 	}
 	return c.compileOperand(parent, node, typeOrdered|typeNull)
 }

@@ -26,6 +26,8 @@ type checker struct {
 	// usesRevisedSemantics says that the view uses `string`, a checked content, or an equality of objects or of JSON
 	// with a scalar. It changes TypeText, so that an upgrade rebuilds only the views whose rows can differ.
 	usesRevisedSemantics bool
+	// usesCanonicalText says that a row depends on Definition.HasCanonicalText. It changes TypeText too.
+	usesCanonicalText bool
 }
 
 func (c *checker) takeTypeStep() bool {
@@ -61,6 +63,9 @@ func (c *checker) formatTypeText() string {
 	if c.usesRevisedSemantics {
 		text = append(text, "revision 1"...)
 	}
+	if c.usesCanonicalText {
+		text = append(text, "canonical text"...)
+	}
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 
@@ -73,6 +78,7 @@ func (c *checker) checkDefinition(inputs map[string]*Schema) *Schema {
 	d := c.definition
 	d.references, d.optionalMembers, d.refusal, d.readBoundaries, d.copiedBoundaries = nil, nil, nil, 0, 0
 	clear(d.memberNames[:])
+	d.ColumnOrders = nil
 	output := &Schema{partType: textType}
 	for i, name := range d.rowNames {
 		input := cmp.Or(inputs[d.getTable(i)], uncheckedSchema)
@@ -126,6 +132,7 @@ func (c *checker) checkAggregates() *valueType {
 func (c *checker) checkRank(rank *expression, order *collation) {
 	c.compileExpression(rank, typeAny)
 	c.reportResult(rank, c.checkOrder(rank.valueType, order))
+	c.recordColumnOrder(rank, order, rank.tree)
 }
 
 func (c *checker) checkSelection() *valueType {

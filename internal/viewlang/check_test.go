@@ -33,7 +33,7 @@ func buildSchema(key string, fields ...string) *Schema {
 func compileView(t *testing.T, body string, inputs map[string]*Schema) (*Definition, *Schema, string) {
 	t.Helper()
 	definition := mustParse(t, body)
-	definition.CanBaseRowsFail = true
+	definition.CanBaseRowsFail, definition.HasCanonicalText = true, true
 	output, mistakes := definition.Compile(inputs)
 	if len(mistakes) > 0 {
 		return definition, output, "mistake: " + mistakes[0].Err.Error()

@@ -23,6 +23,7 @@ type collation struct {
 	// collators is nil for the order of bytes.
 	collators *sync.Pool
 	rules     collationRules
+	name      string
 }
 
 type collator struct {
@@ -44,7 +45,7 @@ func parseCollation(name string) (*collation, error) {
 		return nil, err
 	}
 	newCollator := func() any { return &collator{Collator: collate.New(rules.tag)} }
-	return &collation{collators: &sync.Pool{New: newCollator}, rules: rules}, nil
+	return &collation{collators: &sync.Pool{New: newCollator}, rules: rules, name: name}, nil
 }
 
 func (c *collation) isLinguistic() bool { return c != nil && c.collators != nil }

@@ -21,6 +21,8 @@ var (
 	// unsupportedLocales have rules that collate lacks, or has in an obsolete version.
 	unsupportedLocales = strings.Fields("az blo bo br dsb dz et fa-AF fy haw hsb kk-Arab ku lkt lv smn th tk ug uz " +
 		"wae wo yue")
+	// differingLocales order й and і otherwise than ICU does.
+	differingLocales = strings.Fields("bs-Cyrl mk sr-Cyrl")
 	// reorderingLanguages order their own script before all others.
 	reorderingLanguages = strings.Fields("am ar as be bg bn bs chr el fa gu he hi hr hy ja ka kk km kn ko kok ky lo " +
 		"mk ml mn mr my ne or pa ps ru si sr ta te th uk ur yi zh")
@@ -45,6 +47,7 @@ type collationRules struct {
 	// tag holds the rules that collate implements.
 	tag                     language.Tag
 	isUpperFirst, isNumeric bool
+	differsFromICU          bool
 	// weightRanges are the ranges of primary weights that precede all others, in order. Each excludes its end.
 	weightRanges [][2]string
 }
@@ -76,6 +79,8 @@ func findCollationRules(tag language.Tag) (rules collationRules, _ error) {
 	rules.isUpperFirst = cmp.Or(options["ks"], "level3") == "level3" &&
 		(options["kf"] == "upper" || options["kf"] == "" && matchesLocale("da", "mt"))
 	rules.isNumeric = options["kn"] == "true"
+	// The German phone book differs in Ä and æ.
+	rules.differsFromICU = matchesLocale(differingLocales...) || options["co"] == "phonebk"
 	locale, _, _ := strings.Cut(tag.String(), "-u-")
 	rules.tag = language.Make(cmp.Or(equivalentLocales[locales[1]], locale))
 	for key, value := range options {

@@ -277,6 +277,7 @@ func (c *compiler) compileOrdering(n *ast.BinaryNode, accepts func(order int) bo
 		c.reportOperands(n, err, n.Left, n.Right)
 		return newConstant(false)
 	}
+	c.recordColumnOrder(c.expression, order, n.Left, n.Right)
 	compare := newComparator(compared, order)
 	callee, accepted := c.newOrderFunction(typeBoolean, func(operands ...any) (any, error) {
 		result, err := compare(operands...)
@@ -297,6 +298,7 @@ func (c *compiler) compileExtremum(n *ast.BuiltinNode, direction int) *program {
 	}
 	common, converters := unifyTypes(leaves...)
 	c.reportOperands(n, c.checkOrder(common, c.definition.collation), n.Arguments...)
+	c.recordColumnOrder(c.expression, c.definition.collation, n.Arguments...)
 	compare, convert := newComparator(common, c.definition.collation), common.newComparisonConverter(common, common)
 	callee, accepted := c.newOrderFunction(typeAny, func(operands ...any) (any, error) {
 		return foldNumbers(nil, operands, func(pair ...any) (any, error) {

@@ -92,6 +92,11 @@ type Definition struct {
 	// ColumnTables lists the inputs whose rows have a field for each mapped SQL column, even a null one. A row fails if
 	// it reads any other field of these, because null would be a wrong answer after DROP COLUMN or RENAME COLUMN.
 	ColumnTables []string
+	// HasCanonicalText says that a declared scalar has one text in text operations, and not that of its writer. It
+	// must be set before Compile.
+	HasCanonicalText bool
+	// ColumnOrders is set by Compile.
+	ColumnOrders []ColumnOrder
 	// ReadsViews says that an input is a view.
 	ReadsViews bool
 	// ComputedMembers records the inputs of AppendRow.

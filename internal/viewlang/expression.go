@@ -102,7 +102,8 @@ type compiler struct {
 func (c *checker) compileExpression(e *expression, accepted typeSet) {
 	e.variables = nil
 	nodes := &compiler{checker: c, expression: e, programs: map[ast.Node]*program{}, elementType: uncheckedType}
-	e.program, e.programs = nodes.convertOperand(e.tree, e.tree, accepted), nodes.programs
+	e.programs = nodes.programs
+	e.program = nodes.convertOperand(e.tree, e.tree, accepted)
 	if e.valueType = e.program.valueType; e.program.variable != nil {
 		e.program, e.variables = nil, []*variable{e.program.variable}
 	}
@@ -188,7 +189,7 @@ func (c *compiler) convertOperand(parent, node ast.Node, accepted typeSet) *prog
 	case t.isContainer() || t.isQuoted && t.getDecodedType().getJSONTypes()&accepted != 0:
 		return operand.decode(parent)
 	default:
-		return operand.convertToText(parent)
+		return c.canonicalizeText(parent, operand).convertToText(parent)
 	}
 	return operand
 }
@@ -292,6 +293,9 @@ func (c *compiler) unifyBranches(parent, firstNode, secondNode ast.Node) (first,
 			c.reportOperands(parent, fmt.Errorf("the result is %s", common), node)
 		}
 	}
+	if common.kind == kindMixed {
+		first, second = c.canonicalizeText(parent, first), c.canonicalizeText(parent, second)
+	}
 	return first.convert(parent, converters[0]).cloneWithType(common),
 		second.convert(parent, converters[1]).cloneWithType(common)
 }
@@ -349,7 +353,7 @@ func (c *compiler) compileAsText(parent, node ast.Node) *program {
 	if operand.valueType.kind == kindCopyOnly {
 		c.reportOperands(parent, operand.valueType.describeCopyOnly(), node)
 	}
-	return operand.convertToText(parent)
+	return c.canonicalizeText(parent, operand).convertToText(parent)
 }
 
 func isKeyTextCall(node ast.Node) bool {

@@ -7,9 +7,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/role/source/postgres"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
@@ -68,4 +72,54 @@ func TestUnsupportedCollationIsRefused(t *testing.T) {
 		"en-u-co-phonebk es-u-co-trad en-u-kn-maybe en-u-ks-level4 en-x-kn de-1996") {
 		assert.ErrorContains(t, viewlang.CheckCollation(tag), "is not supported", tag)
 	}
+}
+
+func TestCheckRefusesOrderThatDiffersFromSQL(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	// A host need not have a locale of the C library, so the catalog only names one. Nothing is compared by it.
+	server.Execute(`CREATE COLLATION libc (provider = libc, locale = 'C');
+		CREATE COLLATION tailored (provider = icu, locale = 'en', rules = '&b < a');
+		CREATE TABLE words (id int PRIMARY KEY, icu text COLLATE "en-x-icu", libc text COLLATE libc,
+			tailored text COLLATE tailored);
+		UPDATE pg_collation SET collcollate = 'en_US.UTF-8' WHERE collname = 'libc'`)
+	d := loadDatabase(t, server, map[string]string{"word": formatMapping("words", "word:<id>")})
+	const ownRules, otherLetters = `such as "en-x-icu"`, "ICU orders some letters"
+	expectedProblems := map[string]string{
+		"top: {limit: 1, by: row.icu, collate: en}":          "",
+		"top: {limit: 1, by: row.libc, collate: bytes}":      "",
+		"top: {limit: 1, by: string(row.libc), collate: en}": "",
+		"top: {limit: 1, by: row.libc, collate: en}":         ownRules,
+		"order_by: [{by: 'row.tailored[:9]', collate: en}]":  ownRules,
+		"collate: en, aggregate: {first: min(row.libc)}":     ownRules,
+		"collate: en, where: row.libc < 'm'":                 ownRules,
+		"collate: en, select: 'max([row.libc, row.libc])'":   ownRules,
+	}
+	for tag := range knownInversions {
+		expectedProblems["top: {limit: 1, by: row.icu, collate: "+tag+"}"] = otherLetters
+	}
+	for fields, expected := range expectedProblems {
+		text := d.formatConfig([]string{"word"}, map[string]string{"v": "from: 'word:<id>', key: 'v:all', " + fields})
+		cfg, err := config.Parse("test.yaml", text)
+		require.NoError(t, err)
+		var inspected *catalog.Catalog
+		require.NoError(t, catalog.ReadInSnapshot(t.Context(), d.conn, func(tx pgx.Tx) (err error) {
+			inspected, err = catalog.Inspect(t.Context(), tx, cfg.Postgres.Name, cfg)
+			return err
+		}))
+		if err = catalog.JoinProblems(inspected.Findings); expected == "" {
+			assert.NoError(t, err, fields)
+		} else {
+			assert.ErrorContains(t, err, expected, fields)
+		}
+		assert.NoError(t, inspected.GetError(), "a cluster with the view still starts")
+		assert.Empty(t, inspected.ViewProblems, "and serves it")
+	}
+
+	untyped := map[string]string{"v": "from: 'word:<id>', key: 'v:all', top: {limit: 1, by: row.libc}"}
+	cfg, err := config.Parse("test.yaml", d.formatConfig([]string{"word"}, untyped))
+	require.NoError(t, err)
+	findings, err := postgres.Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
+	require.NoError(t, err)
+	require.Contains(t, catalog.FormatScript(findings), "collate: bytes}", "the proposed migration passes the check")
 }

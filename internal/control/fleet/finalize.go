@@ -9,6 +9,7 @@ import (
 )
 
 // FinalizeVersion stores the newest cluster version of the nodes' binaries, and waits until every node has saved it.
+// It then replaces the views to which that version gives other rows, which are served meanwhile.
 func (f *Fleet) FinalizeVersion(ctx context.Context) error {
 	previous := f.Document.GetClusterVersion()
 	document, err := f.submitChange(ctx, settings.Change{FinalizesVersion: true, CommandVersion: version.Supported.Max})
@@ -27,5 +28,14 @@ func (f *Fleet) FinalizeVersion(ctx context.Context) error {
 			ErrUnconfirmed, formatPendingNodes(pendingNodes))
 	}
 	f.printLine("all %d nodes have confirmed", len(document.Topology.ListAllNodes()))
+	if !document.HasOutdatedViews() {
+		return nil
+	}
+	change := settings.Change{
+		ConfigText: &document.ConfigText, ExpectedConfigVersion: document.ConfigVersion, IsReapplied: true,
+	}
+	if err := f.Apply(ctx, change); err != nil {
+		return fmt.Errorf("the version is stored, but views keep their earlier rows until `freshpath config apply`: %w", err)
+	}
 	return nil
 }

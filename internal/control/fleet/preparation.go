@@ -63,7 +63,7 @@ func (f *Fleet) prepareViews(ctx context.Context, change *settings.Change) error
 // mayReplaceViews compiles text with the recorded columns, which only the source can update.
 func (f *Fleet) mayReplaceViews(text string) bool {
 	before, beforeErr := f.Document.ParseConfig()
-	after, afterErr := config.ParseTyped("", []byte(text), f.Document.Typing)
+	after, afterErr := config.ParseTyped("", []byte(text), f.Document.UpgradeTyping(f.Document.Typing))
 	return beforeErr == nil && afterErr == nil && slices.ContainsFunc(after.Tables,
 		func(table *config.Table) bool { return table.View != nil && before.IsReplacedBy(table.View) })
 }

@@ -137,7 +137,7 @@ func (c *Change) checkTopology(previous, next *topology.Map, voters []string) er
 // replaceConfig leaves the columns of the SQL tables to Authority.checkDatabase.
 func (c *Change) replaceConfig(previous, next *Document) error {
 	next.ConfigVersion, next.ConfigText = previous.ConfigVersion+1, *c.ConfigText
-	next.Typing = config.Typing{UntypedViews: c.UntypedViews}
+	next.Typing = next.UpgradeTyping(config.Typing{UntypedViews: c.UntypedViews})
 	after, err := c.parseConfig(next)
 	if err != nil {
 		return err

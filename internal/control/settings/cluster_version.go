@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -129,5 +131,23 @@ func (a *Authority) raiseClusterVersion(ctx context.Context, change *Change, nex
 	}
 	raised := *next
 	raised.ClusterVersion, raised.ClusterVersionIndex = target, a.database.GetPosition()
+	// The columns of a new cluster can be recorded later, so its views may not be compiled yet.
+	_, hasColumns := a.database.(configChecker)
+	if a.store.GetDocument().IsProvisional() && (hasColumns || raised.HasOutdatedViews()) {
+		raised.Typing = raised.UpgradeTyping(raised.Typing)
+	}
 	return &raised, nil
+}
+
+// UpgradeTyping returns typing with the semantics of views that the cluster version of d allows.
+func (d *Document) UpgradeTyping(typing config.Typing) config.Typing {
+	typing.HasCanonicalText = d.GetClusterVersion() >= version.Bindings
+	return typing
+}
+
+// HasOutdatedViews reports whether a view would be rebuilt if ConfigText were applied again, under UpgradeTyping.
+func (d *Document) HasOutdatedViews() bool {
+	stored, err := d.ParseConfig()
+	return err == nil && slices.ContainsFunc(stored.Recompile(d.UpgradeTyping(d.Typing)).Tables,
+		func(table *config.Table) bool { return table.View != nil && stored.IsReplacedBy(table.View) })
 }

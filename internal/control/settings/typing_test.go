@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 )
 
 const untypedConfig = `paths: {all: {tables: [order, total, invalid], budget: 5s}}
@@ -47,4 +48,21 @@ func TestViewOfAnEarlierReleaseIsMigratedUntilItIsEdited(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"invalid"}, next.Typing.UntypedViews)
 	require.Equal(t, findView(t, current, "total").Fingerprint, findView(t, next, "total").Fingerprint)
+}
+
+func TestCanonicalTextReplacesOnlyAffectedViewsOfAFinalizedCluster(t *testing.T) {
+	current := newVersionedDocument(3, 2, `paths: {all: {tables: [order, daily, latest], budget: 5s}}
+views:
+  daily: {from: "order:<id>", members: {row: {at: timestamptz}}, key: "daily:<row.at[:10]>", aggregate: {n: count()}}
+  latest: {from: "order:<id>", members: {row: {at: timestamptz}}, key: "latest:all", aggregate: {at: max(row.at)}}`)
+	for _, clusterVersion := range []version.Cluster{version.LeafLoads, version.Bindings} {
+		current.ClusterVersion = clusterVersion
+		isFinalized := clusterVersion == version.Bindings
+		require.Equal(t, isFinalized, current.HasOutdatedViews())
+		next, err := (&Change{ConfigText: &current.ConfigText, IsReapplied: true}).applyTo(current, testVoters)
+		require.NoError(t, err)
+		require.False(t, next.HasOutdatedViews())
+		require.Equal(t, isFinalized, findView(t, current, "daily").Fingerprint != findView(t, next, "daily").Fingerprint)
+		require.Equal(t, findView(t, current, "latest").Fingerprint, findView(t, next, "latest").Fingerprint)
+	}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -52,6 +53,7 @@ type ViewCheck struct {
 	NeedsRecording bool
 	// ViewProblems holds the cause for each view that is refused in Config.
 	ViewProblems map[string]string
+	relations    []*relation
 }
 
 // checkViews sets c.ViewCheck, and adds a finding for each mistake. relations are those of the mappings of cfg.
@@ -66,7 +68,7 @@ func (c *Catalog) checkViews(cfg *config.Config, relations []*relation) {
 			typing.Tables[mapping.GetName()] = table
 		}
 	}
-	c.Config, c.Recorded = cfg.Recompile(typing), cfg.Typing
+	c.Config, c.Recorded, c.relations = cfg.Recompile(typing), cfg.Typing, relations
 	c.IsViewBlocked, c.ViewProblems = map[string]bool{}, map[string]string{}
 	for i, table := range c.Config.Tables {
 		view, recorded := table.View, cfg.Tables[i].View
@@ -85,6 +87,43 @@ func (c *Catalog) checkViews(cfg *config.Config, relations []*relation) {
 		}
 	}
 	c.checkEnumLabels(relations)
+	for _, table := range c.Config.Tables {
+		// Such a view is served, so that a cluster that has it still starts.
+		for _, order := range c.listDifferingOrders(table.View) {
+			c.addFinding(Finding{Problem: c.describeOrder(order), Table: table.Name, ConcernsView: true})
+		}
+	}
+}
+
+// listDifferingOrders returns the ColumnOrders of view, which may be nil, that are known to differ from SQL.
+func (v *ViewCheck) listDifferingOrders(view *config.View) []viewlang.ColumnOrder {
+	if view == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(view.ColumnOrders), func(order viewlang.ColumnOrder) bool {
+		return !order.DiffersFromICU && !v.hasOwnRules(order.Collation)
+	})
+}
+
+func (v *ViewCheck) describeOrder(order viewlang.ColumnOrder) string {
+	repair, cause := "", "ICU orders some letters of that language otherwise"
+	if v.hasOwnRules(order.Collation) {
+		repair = fmt.Sprintf("give the column an ICU collation without rules, such as \"%s-x-icu\"; or ", order.Language)
+		cause = "that is a collation of the C library, or has rules of its own"
+	}
+	return order.Field.LocateError(fmt.Errorf(
+		"the language %s differs from the order of SQL for the collation %q, because %s; %s"+
+			"apply string() to the ordered text, which keeps the language and accepts the difference; "+
+			"or write `collate: bytes`, which equals COLLATE \"C\"", order.Language, order.Collation, cause, repair)).Error()
+}
+
+// hasOwnRules reports whether a mapped table has a collation called name that is not one of ICU's languages.
+func (v *ViewCheck) hasOwnRules(name string) bool {
+	return slices.ContainsFunc(v.relations, func(r *relation) bool {
+		return r != nil && slices.ContainsFunc(r.Members[0].Attributes, func(a attribute) bool {
+			return a.Collation.Name == name && (a.Collation.Provider == "c" || a.Collation.HasRules)
+		})
+	})
 }
 
 // checkEnumLabels blocks each view of c.Config with a literal that is no label of its enum, and the views above it.
@@ -133,6 +172,11 @@ func listEnumLabels(table *member) (labels map[string][]string) {
 // ListMigrationFindings returns a warning for each of config.Config.ListMigrations.
 func (v *ViewCheck) ListMigrationFindings() (findings []Finding) {
 	for _, m := range v.Config.ListMigrations() {
+		for _, order := range v.listDifferingOrders(m.Migrated) {
+			m.Summary += fmt.Sprintf(". The text below has `collate: bytes`, as that release had, and the cluster %s, "+
+				"which a file cannot have: %s", order.Language, v.describeOrder(order))
+			m.YAML = strings.ReplaceAll(m.YAML, "collate: "+order.Language, "collate: bytes")
+		}
 		findings = append(
 			findings,
 			Finding{Problem: m.Summary, YAML: m.YAML, IsWarning: true, Table: m.View, ConcernsView: true},
