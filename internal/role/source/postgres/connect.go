@@ -291,9 +291,7 @@ func (s *session) confirmPrimary(ctx context.Context) error {
 // connectStream requires that both connections reach the same run of the same server: behind one
 // address, they could reach a new primary and a deposed one. Only then do they share a lock table.
 func (s *session) connectStream(ctx context.Context) (err error) {
-	host := s.host.Copy()
-	host.BuildFrontend = s.streamReader.buildFrontend
-	if s.stream, err = ConnectForReplication(ctx, host); err != nil {
+	if s.stream, err = ConnectForReplication(ctx, s.host); err != nil {
 		return err
 	}
 	if s.encoding, err = disableConversion(ctx, s.stream); err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pglogrepl"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -129,7 +130,7 @@ func (s *session) runWithKeepAlive(ctx context.Context, run func(context.Context
 func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, reloadCauses map[string]string) error {
 	sorted := s.newSorter()
 	defer sorted.DiscardRows()
-	start, err := s.createSlot(ctx, true)
+	start, snapshotName, err := s.createSlot(ctx, true)
 	if err != nil {
 		return err
 	}
@@ -139,9 +140,10 @@ func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, 
 	if err := cmp.Or(writer.AddRow(lineageKey, newLineage(index).AppendTo(nil)), writer.FlushRows()); err != nil {
 		return err
 	}
-	// The control connection holds the exclusive lock meanwhile, so a stalled WAL sender would block every connector.
-	readTables := func(ctx context.Context) error { return s.readTables(ctx, records, sorted, reloadCauses) }
-	if err := s.streamReader.runWithTimeout(ctx, s.loadSilenceTimeout, readTables); err != nil {
+	err = s.runOnNewConnection(ctx, func(ctx context.Context, l *loader) error {
+		return l.readTables(ctx, snapshotName, records, sorted, reloadCauses)
+	})
+	if err != nil {
 		return err
 	}
 	rows := change.Batch(nil).AppendSet(index, checkpointKey, state.appendTo(nil))
@@ -161,15 +163,28 @@ func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, 
 	})
 }
 
-// readTables adds the rows of records to sorted, and ends the transaction that createSlot began.
-func (s *session) readTables(ctx context.Context, records map[string]*record, sorted *sorter.Sorter, reloadCauses map[string]string) error {
-	const savepointSQL = "SET LOCAL lock_timeout = '" + tableLockTimeout + "'; SAVEPOINT before_read"
-	results, err := s.stream.Exec(ctx, "SELECT pg_export_snapshot(); "+savepointSQL).ReadAll()
+func formatImportSQL(snapshotName string) string {
+	return catalog.BeginSQL + "; SET TRANSACTION SNAPSHOT " + catalog.QuoteText(snapshotName) +
+		"; SET LOCAL lock_timeout = '" + tableLockTimeout + "'"
+}
+
+// readTables adds the rows of records in the slot's snapshot to sorted.
+func (l *loader) readTables(
+	ctx context.Context, snapshotName string, records map[string]*record, sorted *sorter.Sorter, reloadCauses map[string]string,
+) error {
+	const savepointSQL = "; SAVEPOINT before_read"
+	s, conn := l.session, l.conn.PgConn()
+	results, err := conn.Exec(ctx, formatImportSQL(snapshotName)+"; SELECT pg_export_snapshot()"+savepointSQL).ReadAll()
 	if err != nil {
 		return err
 	}
-	importSQL := catalog.BeginSQL + "; SET TRANSACTION SNAPSHOT " + catalog.QuoteText(string(results[0].Rows[0][0])) +
-		"; " + savepointSQL
+	importSQL := formatImportSQL(string(results[len(results)-2].Rows[0][0])) + savepointSQL
+	// Any command ends the transaction of the slot's snapshot.
+	commandCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if _, err := pglogrepl.IdentifySystem(commandCtx, s.stream); err != nil {
+		return err
+	}
 	readTable := func(name string, table *record) error {
 		findRole := func(ctx context.Context) (catalog.Reader, error) {
 			if name == catalog.SystemTable {
@@ -179,12 +194,13 @@ func (s *session) readTables(ctx context.Context, records map[string]*record, so
 				return s.query(ctx, sql, arguments, result)
 			})
 		}
-		reader := tableReader{conn: s.stream, encoding: s.encoding, shape: table.Shape, isInSnapshot: true,
+		reader := tableReader{conn: conn, encoding: l.encoding, shape: table.Shape, isInSnapshot: true,
 			findRole: findRole}
+		initial := reader
 		sink := &tableSink{Sorter: sorted, name: name, hasLeafIndex: table.HasLeafIndex, indexesFailures: true}
 		return reader.readInChunks(ctx, sink, func(ctx context.Context, read readFunction) error {
-			return s.runOnNewConnection(ctx, func(ctx context.Context, helper *loader) error {
-				further := reader
+			return s.runOnOptionalConnection(ctx, func(ctx context.Context, helper *loader) error {
+				further := initial
 				if further.conn = helper.conn.PgConn(); further.conn.Exec(ctx, importSQL).Close() != nil {
 					return nil
 				}
@@ -206,7 +222,7 @@ func (s *session) readTables(ctx context.Context, records map[string]*record, so
 			return err
 		}
 	}
-	return s.stream.Exec(ctx, "COMMIT").Close()
+	return nil
 }
 
 // restoreRows replaces the content of the Store by the rows that readRows returns until io.EOF. They

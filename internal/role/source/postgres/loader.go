@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,7 @@ const (
 
 var (
 	errLoadedElsewhere = errors.New("another connector loads the table")
+	errNoConnection    = errors.New("open a connection for the load")
 	errOpenWriters     = errors.New("it waits for open transactions that have written to the table")
 )
 
@@ -243,23 +245,32 @@ func (l *loader) finishLoad(ctx context.Context) error {
 
 // runHelper is a helperRunner.
 func (l *loader) runHelper(ctx context.Context, read readFunction) error {
-	return l.runOnNewConnection(ctx, func(ctx context.Context, helper *loader) error {
+	return l.runOnOptionalConnection(ctx, func(ctx context.Context, helper *loader) error {
 		helper.table = l.table
 		return helper.runReader(ctx, func(reader *tableReader) error { return read(ctx, reader) })
 	})
 }
 
-// runOnNewConnection does nothing if the server accepts no further connection.
+// runOnOptionalConnection does nothing if the server accepts no further connection.
+func (s *session) runOnOptionalConnection(ctx context.Context, run func(context.Context, *loader) error) error {
+	err := s.runOnNewConnection(ctx, run)
+	if errors.Is(err, errNoConnection) {
+		s.env.Logger.Info("a load continues with fewer connections", "error", err)
+		return nil
+	}
+	return err
+}
+
+// runOnNewConnection calls run with a loader that has no table.
 func (s *session) runOnNewConnection(ctx context.Context, run func(context.Context, *loader) error) error {
-	helper := &loader{session: s}
-	return helper.reader.runWithTimeout(ctx, s.loadSilenceTimeout, func(ctx context.Context) error {
+	l := &loader{session: s}
+	return l.reader.runWithTimeout(ctx, s.loadSilenceTimeout, func(ctx context.Context) error {
 		connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
-		if err := helper.connect(connectCtx); err != nil {
-			s.env.Logger.Info("a load continues with fewer connections", "error", err)
-			return nil
+		if err := l.connect(connectCtx); err != nil {
+			return fmt.Errorf("%w: %w", errNoConnection, err)
 		}
-		defer func() { _ = helper.conn.Close(ctx) }()
-		return run(ctx, helper)
+		defer func() { _ = l.conn.Close(ctx) }()
+		return run(ctx, l)
 	})
 }

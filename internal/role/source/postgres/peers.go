@@ -192,7 +192,7 @@ func (c *Connector) startPeerCall(ctx context.Context, calls *peerCalls, node to
 func (s *session) copyFromPeer(ctx context.Context, node topology.Node) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	start, err := s.createSlot(ctx, false)
+	start, _, err := s.createSlot(ctx, false)
 	if err != nil {
 		return err
 	}

@@ -46,8 +46,9 @@ type session struct {
 	warning string
 	// controlMutex guards control, warning and contactedAt, which the decoder shares with the heartbeats.
 	controlMutex sync.Mutex
-	stream       *pgconn.PgConn
-	streamReader silenceReader
+	// stream must run no SQL on a mapped table: its backend would cache the table's present columns and partitions, and
+	// decode earlier changes with them.
+	stream *pgconn.PgConn
 	// encoding is that of stream.
 	encoding textEncoding
 	// dialedAt precedes the connection of control, and contactedAt is the start of its last statement.

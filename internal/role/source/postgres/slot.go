@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
 const (
@@ -23,39 +22,43 @@ const (
 		FROM pg_stat_activity WHERE backend_type = 'walsender' AND application_name = current_setting('application_name')`
 )
 
-// createSlot replaces the session's slot, and returns the position from which it streams. With
-// usesSnapshot, it leaves the stream connection in a transaction that sees exactly the earlier commits.
-func (s *session) createSlot(ctx context.Context, usesSnapshot bool) (start pglogrepl.LSN, _ error) {
+// createSlot replaces the session's slot, and returns the position from which it streams. With exportsSnapshot,
+// snapshotName identifies a snapshot of exactly the earlier commits, until the next command of the stream connection.
+func (s *session) createSlot(
+	ctx context.Context, exportsSnapshot bool,
+) (start pglogrepl.LSN, snapshotName string, err error) {
 	s.setActivity("the transactions in progress to end, which the creation of slot %s requires", s.slot)
 	group, groupCtx := errgroup.WithContext(ctx)
 	runningCtx, finish := context.WithCancel(groupCtx)
+	var created pglogrepl.CreateReplicationSlotResult
 	group.Go(func() error { return s.detectSenderStall(runningCtx) })
 	group.Go(func() (err error) {
 		defer finish()
-		start, err = s.runSlotStatements(groupCtx, usesSnapshot)
+		created, err = s.runSlotStatements(groupCtx, exportsSnapshot)
 		return err
 	})
 	if err := group.Wait(); err != nil {
-		return 0, fmt.Errorf("create slot %s: %w", s.slot, err)
+		return 0, "", fmt.Errorf("create slot %s: %w", s.slot, err)
 	}
-	return start, nil
+	start, err = pglogrepl.ParseLSN(created.ConsistentPoint)
+	return start, created.SnapshotName, err
 }
 
-func (s *session) runSlotStatements(ctx context.Context, usesSnapshot bool) (pglogrepl.LSN, error) {
-	sql := fmt.Sprintf("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%s' AND database = current_database()", s.slot)
-	err, action := s.stream.Exec(ctx, sql).Close(), "nothing"
-	if err == nil && usesSnapshot {
-		err, action = s.stream.Exec(ctx, catalog.BeginSQL).Close(), "use"
+func (s *session) runSlotStatements(
+	ctx context.Context, exportsSnapshot bool,
+) (pglogrepl.CreateReplicationSlotResult, error) {
+	// The exported snapshot is an open transaction, which would hold back VACUUM while the connector is paused.
+	sql := "SET idle_in_transaction_session_timeout = '" + idleTimeout + "'; " +
+		fmt.Sprintf("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%s' AND database = current_database()", s.slot)
+	if err := s.stream.Exec(ctx, sql).Close(); err != nil {
+		return pglogrepl.CreateReplicationSlotResult{}, err
 	}
-	if err != nil {
-		return 0, err
+	action := "nothing"
+	if exportsSnapshot {
+		action = "export"
 	}
 	options := pglogrepl.CreateReplicationSlotOptions{Mode: pglogrepl.LogicalReplication, SnapshotAction: "(SNAPSHOT '" + action + "', FAILOVER)"}
-	created, err := pglogrepl.CreateReplicationSlot(ctx, s.stream, s.slot, "pgoutput", options)
-	if err != nil {
-		return 0, err
-	}
-	return pglogrepl.ParseLSN(created.ConsistentPoint)
+	return pglogrepl.CreateReplicationSlot(ctx, s.stream, s.slot, "pgoutput", options)
 }
 
 // dropFormerSlots drops the connectors' slots that a standby has kept from its time as the primary. They end its synchronization

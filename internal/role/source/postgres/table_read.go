@@ -12,18 +12,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
-
-// chunkPageCount bounds the pages that one statement of a load reads, and so the time for which it blocks DDL.
-const chunkPageCount = 2048
-
-// maxReaderCount bounds the connections that read one table, and so the server's cores that a load takes.
-const maxReaderCount = 4
 
 // writersSQL selects the transactions that may have changed rows of the leaves $1, and are in $2 unless that is NULL.
 const writersSQL = `SELECT coalesce(array_agg(DISTINCT virtualtransaction), '{}'), coalesce(string_agg(DISTINCT pid::text, ', '), 'none') FROM pg_locks
@@ -57,6 +49,11 @@ type tableReader struct {
 	isInSnapshot bool
 	// findRole returns the role as which shape may be read now. It is called while conn has locked the table.
 	findRole func(context.Context) (catalog.Reader, error)
+	// statementTimeout is that of the queries of readRows, or zero. The other two describe the last of those.
+	statementTimeout, queryDuration time.Duration
+	receivedBytes                   int
+	// lockShare is nil until loadLockShare has been called.
+	lockShare *lockShare
 }
 
 // runAndRollBack repeats read until it gets its locks, which precedes its first row.
@@ -66,8 +63,12 @@ func (r *tableReader) runAndRollBack(ctx context.Context, read func() error) err
 	if r.isInSnapshot {
 		rollbackSQL = "ROLLBACK TO before_read"
 	}
+	rollbackSQL += r.lockShare.formatCallSQL("pg_advisory_unlock")
 	for waitedSince := time.Now(); ; watch.Sleep(ctx, loadPollInterval) {
-		err := read()
+		err := r.acquireLockShare(ctx)
+		if err == nil {
+			err = read()
+		}
 		if !r.conn.IsClosed() {
 			if err := r.conn.Exec(ctx, rollbackSQL).Close(); err != nil {
 				return err
@@ -79,7 +80,7 @@ func (r *tableReader) runAndRollBack(ctx context.Context, read func() error) err
 	}
 }
 
-// queryRows returns the rows of the last statement of sql. A replication connection has only the simple protocol.
+// queryRows returns the rows of the last statement of sql.
 func (r *tableReader) queryRows(ctx context.Context, sql string) ([][][]byte, error) {
 	results, err := r.conn.Exec(ctx, r.encoding.encodeText(sql)).ReadAll()
 	if err != nil {
@@ -102,6 +103,9 @@ func (r *tableReader) lockTable(ctx context.Context) error {
 
 // readRows passes the key and the value of each row that meets condition to visit. A nil value is an absent key.
 func (r *tableReader) readRows(ctx context.Context, condition catalog.Condition, visit rowVisitor) error {
+	if err := r.loadLockShare(ctx); err != nil {
+		return err
+	}
 	return r.runAndRollBack(ctx, func() error {
 		if err := r.lockTable(ctx); err != nil {
 			return err
@@ -110,7 +114,10 @@ func (r *tableReader) readRows(ctx context.Context, condition catalog.Condition,
 		if err != nil {
 			return err
 		}
-		results := r.conn.Exec(ctx, r.encoding.encodeText(role.FormatQuery(r.shape, condition)))
+		r.receivedBytes = 0
+		defer func(startedAt time.Time) { r.queryDuration = time.Since(startedAt) }(time.Now())
+		timeoutSQL := fmt.Sprintf("SET LOCAL statement_timeout = %d; ", r.statementTimeout.Milliseconds())
+		results := r.conn.Exec(ctx, timeoutSQL+r.encoding.encodeText(role.FormatQuery(r.shape, condition)))
 		for err == nil && results.NextResult() {
 			if result := results.ResultReader(); len(result.FieldDescriptions()) > len(r.shape.Columns) {
 				err = r.visitRows(result, visit)
@@ -127,6 +134,9 @@ func (r *tableReader) visitRows(result *pgconn.ResultReader, visit rowVisitor) (
 	var key []byte
 	row := make([]catalog.Field, len(r.shape.Columns))
 	for err = r.checkColumns(result.FieldDescriptions()); err == nil && result.NextRow(); {
+		for _, text := range result.Values() {
+			r.receivedBytes += len(text)
+		}
 		leafOID, _ := strconv.ParseUint(string(result.Values()[len(row)]), 10, 32)
 		if !r.shape.HasLeaf(uint32(leafOID)) {
 			continue
@@ -185,17 +195,22 @@ func listLeaves(shape *catalog.Shape, leafOIDs []uint32) []uint32 {
 	return leafOIDs
 }
 
+// formatOIDs returns the elements of an array literal.
+func formatOIDs(oids []uint32) []byte {
+	elements := []byte("0")
+	for _, oid := range oids {
+		elements = fmt.Append(elements, ",", oid)
+	}
+	return elements
+}
+
 // readFiles returns the page count of each of listLeaves in ascending order, and their current files. hasMoved says
 // that the snapshot shows another file, in which case a table looks empty.
 func (r *tableReader) readFiles(
 	ctx context.Context, leafOIDs []uint32,
 ) (pageCounts []int, files []string, hasMoved bool, err error) {
-	leaves := []byte("0")
-	for _, oid := range listLeaves(r.shape, leafOIDs) {
-		leaves = fmt.Append(leaves, ",", oid)
-	}
 	err = r.runAndRollBack(ctx, func() error {
-		rows, err := r.queryRows(ctx, fmt.Sprintf(filesSQL, leaves))
+		rows, err := r.queryRows(ctx, fmt.Sprintf(filesSQL, formatOIDs(listLeaves(r.shape, leafOIDs))))
 		for _, row := range rows {
 			pageCount, _ := strconv.Atoi(string(row[0]))
 			pageCounts, files, hasMoved = append(pageCounts, pageCount), append(files, string(row[1])), hasMoved || string(row[2]) == "t"
@@ -204,69 +219,6 @@ func (r *tableReader) readFiles(
 	})
 	slices.Sort(pageCounts)
 	return pageCounts, files, hasMoved, err
-}
-
-// helperRunner calls read with a further reader of the same table, unless it cannot open one.
-type helperRunner func(ctx context.Context, read readFunction) error
-
-type readFunction func(context.Context, *tableReader) error
-
-// listChunks returns the conditions that cover the pages below endPage of leaves with pageCounts, which are in
-// ascending order.
-func listChunks(pageCounts []int, endPage int) chan catalog.Condition {
-	var chunks []catalog.Condition
-	for page := 0; len(pageCounts) > 0 && page < min(endPage, pageCounts[len(pageCounts)-1]); {
-		// Only the leaves with more pages take part.
-		endedCount, _ := slices.BinarySearch(pageCounts, page+1)
-		end := min(endPage, page+max(1, chunkPageCount/(len(pageCounts)-endedCount)))
-		bounds := [][]string{{fmt.Sprintf("(%d,0)", page), fmt.Sprintf("(%d,0)", end)}}
-		chunks, page = append(chunks, catalog.Condition{Comparisons: pageRange, Operands: bounds}), end
-	}
-	queue := make(chan catalog.Condition, len(chunks))
-	for _, chunk := range chunks {
-		queue <- chunk
-	}
-	close(queue)
-	return queue
-}
-
-// readChunks empties chunks even after an error, so that the other readers end too.
-func (r *tableReader) readChunks(ctx context.Context, chunks <-chan catalog.Condition, sink *tableSink) (err error) {
-	visit, writer := sink.newVisitor()
-	for chunk := range chunks {
-		if err == nil {
-			err = r.readRows(ctx, chunk, visit)
-		}
-	}
-	return cmp.Or(err, writer.FlushRows())
-}
-
-// readInChunks reads ranges of pages, on several connections. Outside a snapshot, a row can move between them only
-// through a change that the stream carries, or through a rewrite.
-func (r *tableReader) readInChunks(ctx context.Context, sink *tableSink, runHelper helperRunner) error {
-	pageCounts, files, _, err := r.readFiles(ctx, sink.leafOIDs)
-	endPage := slices.Max(append(pageCounts, 0))
-	if err == nil && sink.leafOIDs != nil {
-		// A statement reads its pages of every leaf, because the owner's function takes only the table.
-		pageCounts, _, _, err = r.readFiles(ctx, nil)
-	}
-	if err != nil {
-		return err
-	}
-	chunks := listChunks(pageCounts, endPage)
-	read := func(ctx context.Context, reader *tableReader) error { return reader.readChunks(ctx, chunks, sink) }
-	var helpers errgroup.Group
-	for range min(len(chunks), maxReaderCount, threads.Expand()) - 1 {
-		helpers.Go(func() error { return runHelper(ctx, read) })
-	}
-	if err := cmp.Or(read(ctx, r), helpers.Wait()); err != nil {
-		return err
-	}
-	_, filesAfter, hasMoved, err := r.readFiles(ctx, sink.leafOIDs)
-	if err == nil && (hasMoved || !slices.Equal(filesAfter, files)) {
-		return fmt.Errorf("%w: it was rewritten meanwhile", errUnreadable)
-	}
-	return err
 }
 
 // waitForWriters returns once the transactions that wrote to the table before the load began have ended. Their earlier
