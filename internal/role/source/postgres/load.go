@@ -82,7 +82,7 @@ func (s *session) replaceSnapshot(ctx context.Context) error {
 	if err := s.runWithKeepAlive(ctx, func(ctx context.Context) error { return s.takeSnapshot(ctx, r.agreed.records, reloadCauses) }); err != nil {
 		return fmt.Errorf("%w: %w", errSnapshotFailed, err)
 	}
-	r.isForSnapshot = false
+	r.isForSnapshot, r.followsSnapshot = false, true
 	if err := r.reconcileRecords(ctx, reloadCauses); err != nil {
 		return err
 	}

@@ -177,15 +177,16 @@ func (l *loader) run(ctx context.Context) (err error) {
 		}
 		return err
 	}
-	if err = l.loadTable(ctx); err == nil && l.table.hasBacklog() {
-		err = l.commitPatch(ctx, patchBacklogEnd, nil)
-	}
-	if err != nil {
+	if err := l.loadTable(ctx); err != nil {
 		return err
 	}
-	// A transaction for which the load has waited may have restarted it.
-	if l.table.Earlier != nil {
-		if err := l.catchUp(ctx); err != nil || l.table == nil {
+	// The rows count only if an inspection after the last read shows the same table. The record of one that does not
+	// precedes the commits below, and voids them. A transaction for which the load has waited can restart it too.
+	if err := l.catchUp(ctx); err != nil || l.table == nil {
+		return err
+	}
+	if l.table.hasBacklog() {
+		if err := l.commitPatch(ctx, patchBacklogEnd, nil); err != nil {
 			return err
 		}
 	}
@@ -195,7 +196,8 @@ func (l *loader) run(ctx context.Context) (err error) {
 	return err
 }
 
-// catchUp sets l.table to its state after every earlier commit, or to nil if that has another load.
+// catchUp sets l.table to its state after every earlier commit, or to nil if that has another load. It waits for a
+// later commit, whose publication needs the committed records of a later inspection.
 func (l *loader) catchUp(ctx context.Context) error {
 	loadID := l.table.getLoadID()
 	for index, isReached := freshness.CommitIndex(0), false; !isReached; {
@@ -204,7 +206,7 @@ func (l *loader) catchUp(ctx context.Context) error {
 		if err := l.conn.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()").Scan(&lsn); err != nil {
 			return err
 		}
-		index = cmp.Or(index, freshness.CommitIndex(l.offset+uint64(lsn)))
+		index = cmp.Or(index, freshness.CommitIndex(l.offset+uint64(lsn)+1))
 		waitCtx, cancel := context.WithTimeout(ctx, keepAliveInterval)
 		isReached = l.GetTracker().WaitForPosition(waitCtx, index)
 		cancel()

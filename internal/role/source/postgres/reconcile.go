@@ -75,6 +75,8 @@ type reconciler struct {
 	hasChangedCatalog bool
 	// isForSnapshot starts every table anew, as loaded, because a snapshot of all of them follows.
 	isForSnapshot bool
+	// followsSnapshot says that no inspection has confirmed the shapes in which a snapshot has read the tables.
+	followsSnapshot bool
 	// unrevisedTables get a new Revision, or else a new load.
 	unrevisedTables map[string]bool
 }

@@ -101,20 +101,29 @@ func (r *reconciler) amendRecord(
 		}
 	}
 	slices.Sort(amended.UnconfirmedLeaves)
-	isFollowed := previous.IsLoaded && previous.keepsRows(inspected.Mapping)
-	if isFollowed {
-		if remaining, removedOIDs := before.RemoveLeaves(after); a.mayRemoveLeaves(previous, inspected, removedOIDs) {
+	// A shortcut needs rows that were complete at an inspection, and have changed only through the stream since.
+	isFollowed := previous.IsLoaded && !r.followsSnapshot && previous.keepsRows(inspected.Mapping)
+	remaining, removedOIDs := before.RemoveLeaves(after)
+	if count := countAddedColumns(previous, inspected); isFollowed && removedOIDs != nil {
+		var mayRemove bool
+		if mayRemove, err = r.mayRemoveLeaves(ctx, previous, removedOIDs); mayRemove {
 			before = remaining
-		} else if count := countAddedColumns(previous, inspected); count > 0 {
-			if amended.AddedMembers, err = r.readAddedMembers(ctx, after, count); amended.AddedMembers != nil {
-				after = after.RemoveLastColumns(count)
-			}
+		}
+	} else if isFollowed && count > 0 {
+		if amended.AddedMembers, err = r.readAddedMembers(ctx, after, count); amended.AddedMembers != nil {
+			after = after.RemoveLastColumns(count)
 		}
 	}
 	if before != previous.Shape || after != inspected.Shape || amended.Suspension != previous.Suspension {
 		amended.Revision++
 	}
-	if cause = before.FindReloadCause(after); err != nil || cause != "" || previous.UnconfirmedLeaves == nil {
+	cause = before.FindReloadCause(after)
+	if after == inspected.Shape && previous.TakesNewColumns && inspected.TakesNewColumns &&
+		previous.AttributeCount != inspected.AttributeCount {
+		// A row can have the value of that column, which a later column with its name would inherit.
+		cause = cmp.Or(cause, "a column of table "+after.From+" was added and dropped again")
+	}
+	if err != nil || cause != "" || previous.UnconfirmedLeaves == nil {
 		return amended, cause, err
 	}
 	var areEmpty bool
@@ -126,7 +135,10 @@ func (r *reconciler) amendRecord(
 		err = nil
 	}
 	switch {
+	case areEmpty && !a.isExtended:
 	case areEmpty:
+		// The leaves may have had rows until now, since VACUUM shrinks a file without a trace.
+		amended.Revision++
 	case isFollowed && amended.Revision == previous.Revision &&
 		r.env.Endpoint.ClusterVersion.IsActive(version.LeafLoads):
 		amended.Revision++
@@ -142,14 +154,15 @@ func describeFilledLeaf(shape *catalog.Shape) string {
 }
 
 // mayRemoveLeaves reports whether the leaf index has the keys that have left the table with the leaves removedOIDs.
-func (a *agreement) mayRemoveLeaves(previous, inspected *record, removedOIDs []uint32) bool {
-	for _, other := range a.catalog.Shapes {
-		// The stream then continues to carry the leaf's changes, whose keys a default partition can have too.
-		if inspected.DefaultLeaves != nil && slices.ContainsFunc(removedOIDs, other.HasLeaf) {
-			return false
-		}
+// The changes of a leaf that stays published count as the table's until the record, and can have any other leaf's keys.
+func (r *reconciler) mayRemoveLeaves(ctx context.Context, previous *record, removedOIDs []uint32) (bool, error) {
+	hasMembership := func(oid uint32) bool { return previous.Shape.Leaves[oid].HasMembership() }
+	if !previous.HasLeafIndex || slices.ContainsFunc(removedOIDs, hasMembership) {
+		return false, nil
 	}
-	return previous.HasLeafIndex && removedOIDs != nil
+	var mayBePublished bool
+	err := r.query(ctx, catalog.PublishedLeavesSQL, []any{removedOIDs, r.name}, &mayBePublished)
+	return err == nil && !mayBePublished, err
 }
 
 // countAddedColumns returns zero unless ADD COLUMN without a rewrite explains the new columns of inspected. The count

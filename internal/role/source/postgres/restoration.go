@@ -3,6 +3,7 @@ package postgres
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
@@ -32,7 +33,16 @@ func newRestoration(valid tablestatus.Interval) *restoration {
 	return &restoration{rows: change.Batch(nil).Append(header), keys: map[string]bool{}}
 }
 
-// saveOverwrittenRows must precede the application of the pending changes, and follow addStatuses.
+// isBehindPeer reports whether another connector had published a commit after index when the session began. That one
+// can serve the table at a later index, which a restoration of this connector would take from it.
+func (g *gate) isBehindPeer(index freshness.CommitIndex) bool {
+	return slices.ContainsFunc(g.known, func(known *checkpoint) bool {
+		return known.offset == g.offset && known.computeIndex(known.last.lsn) > index
+	})
+}
+
+// saveOverwrittenRows must precede the application of the pending changes, and follow addStatuses. It offers no rows
+// beside an earlier mapping, whose previous values are current.
 func (g *gate) saveOverwrittenRows() error {
 	for name, status := range g.statuses {
 		saved, table := status.restoration, g.tableStates[name]
@@ -53,7 +63,7 @@ func (g *gate) saveOverwrittenRows() error {
 			}
 			saved.addRow(next.Key, table.describeRows().ResolveRow(stored))
 		}
-		if status.restoration != nil && len(saved.keys) > 0 && table.start.IsStaging &&
+		if status.restoration != nil && len(saved.keys) > 0 && table.start.IsStaging && table.start.Earlier == nil &&
 			saved.offeredLoadID != table.getLoadID() {
 			saved.offeredLoadID = table.getLoadID()
 			g.restorations.Store(saved.offeredLoadID, saved.rows)

@@ -93,7 +93,7 @@ func (g *gate) addStatuses(records map[string]*record) change.Batch {
 		row, encoded := g.getStatus(name), status.Encode()
 		if !status.LastValid.IsSet() || status.LastValid.IsIntact || row.replacedAt > status.LastValid.Through {
 			row.restoration = nil
-		} else if row.Cause == "" {
+		} else if row.Cause == "" && !g.isBehindPeer(status.LastValid.Through) {
 			row.restoration = newRestoration(status.LastValid)
 		}
 		switch {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 )
@@ -17,6 +18,15 @@ const MissingValueSQL = `SELECT min(attmissingval::text) FROM unnest($1::oid[], 
 	JOIN pg_class c ON c.oid = id AND relfilenode = file
 	JOIN pg_attribute a ON attrelid = id AND attname = $3 AND a.xmin::text = $4
 	HAVING count(*) = cardinality($1::oid[]) AND count(DISTINCT coalesce(attmissingval::text, '')) <= 1`
+
+// PublishedLeavesSQL selects whether the publication $2 has one of the former leaves $1, or a schema that may have had one.
+const PublishedLeavesSQL = `SELECT EXISTS (SELECT FROM pg_publication p WHERE pubname = $2 AND (puballtables
+	OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid)
+	OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid IN (
+		SELECT unnest($1::oid[]) UNION SELECT relid::oid FROM unnest($1::oid[]) AS id, pg_partition_ancestors(id)))))`
+
+// HasMembership reports whether l has its own row in the publication.
+func (l Leaf) HasMembership() bool { return !strings.HasSuffix(l.Attachment, " 0") }
 
 // TableDetails is what an inspection shows of a table beside its Shape.
 type TableDetails struct {
