@@ -67,7 +67,7 @@ func (d *decoder) needsOwnSegment(log *changeLog) bool {
 		return log.needsStore()
 	}
 	byteCount := log.byteCount
-	if current.HasLeafIndex && current.isLoading() {
+	if current.needsLeafEntries() {
 		byteCount *= 2
 	}
 	if log.earlier != nil {
@@ -89,7 +89,7 @@ func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) erro
 		} else if log.table != d.systemTable {
 			continue
 		}
-		byteCount, err := d.applyLog(index, log, min(remainingBytes, int(log.table.MaxTransactionSize)))
+		byteCount, err := d.applyLog(index, log, min(remainingBytes, log.table.getTransactionLimit()))
 		// The next log can need as much memory.
 		log.entries, log.content, log.lastNumbers, log.partialRows = nil, nil, nil, nil
 		remainingBytes -= byteCount
@@ -129,7 +129,7 @@ func (d *decoder) applyLog(index freshness.CommitIndex, log *changeLog, maxBytes
 	if table.isLoading() && log.findLastNumber(truncateKey) != 0 {
 		log.problem = "table " + table.Shape.From + " was truncated during a load"
 	}
-	if table.isLoading() {
+	if table.needsLeafEntries() {
 		log.addLeafEntries()
 	}
 	byteCount, err = log.resolveEntries(d.Store, index, maxBytes)
@@ -145,6 +145,9 @@ func (d *decoder) applyLog(index freshness.CommitIndex, log *changeLog, maxBytes
 		return 0, err
 	}
 	cause := fmt.Sprintf("%v=%d bytes", err, table.MaxTransactionSize)
+	if table.getTransactionLimit() > int(table.MaxTransactionSize) {
+		cause = fmt.Sprintf("a transaction during a load exceeded %d bytes, with the values that it replaces", maxBytes)
+	}
 	if table.Mapping == "" {
 		log.problem = cause
 		return 0, nil

@@ -27,8 +27,8 @@ func appendLeafKey(buffer []byte, table string, leafOID uint32, key []byte) []by
 	return append(binary.BigEndian.AppendUint32(buffer, leafOID), key...)
 }
 
-// addLeafEntries adds the entry of each updated row, for a commit during a load. A scan can miss such a row, which has
-// moved between its statements, and would then delete or omit the entry. It must follow loadSpool.
+// addLeafEntries adds the entry of each updated row, under tableState.needsLeafEntries. A scan can miss such a row,
+// which has moved between its statements, and would then delete or omit the entry. It must follow loadSpool.
 func (l *changeLog) addLeafEntries() {
 	if len(l.leafRuns) == 0 || l.exceedsLimit() {
 		return

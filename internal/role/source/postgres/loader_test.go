@@ -176,7 +176,7 @@ func TestLargeTableIsReadOnSeveralConnections(t *testing.T) {
 	}
 	c := f.startConnector("a").waitUntilFresh()
 	c.requireRowsOfQuery(valueSQL)
-	require.EqualValues(t, min(3, runtime.GOMAXPROCS(0))-1, importCount.Load())
+	require.EqualValues(t, min(3, runtime.GOMAXPROCS(0)), importCount.Load())
 	require.Zero(t, c.countReloads())
 	f.server.Execute("ALTER TABLE prices ALTER cents TYPE integer USING -cents")
 	c.requireRowsOfQuery(valueSQL)

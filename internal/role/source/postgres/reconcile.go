@@ -87,7 +87,7 @@ func (r *reconciler) needsReconciling(seen *catalog.Version, reloadCauses map[st
 		return true
 	}
 	for _, known := range r.agreed.records {
-		if reloadCauses[known.Token] != "" {
+		if reloadCauses[known.Token] != "" || r.lacksBindingsRules(known) {
 			return true
 		}
 	}
@@ -96,6 +96,10 @@ func (r *reconciler) needsReconciling(seen *catalog.Version, reloadCauses map[st
 
 func (r *reconciler) mayExtendRecords() bool {
 	return r.env.Endpoint.ClusterVersion.IsActive(version.Partitions)
+}
+
+func (r *reconciler) lacksBindingsRules(known *record) bool {
+	return known.Mapping != "" && !known.UsesBindingsRules && r.env.Endpoint.ClusterVersion.IsActive(version.Bindings)
 }
 
 // reconcileRecords sets r.agreed. reloadCauses holds, by token, the loads that must be replaced in any case.
@@ -243,6 +247,7 @@ func (r *reconciler) planRecords(
 		} else if r.unrevisedTables[table] && a.isExtended && next.Token == previous.getToken() {
 			next.Revision++
 		}
+		next.UsesBindingsRules = next.UsesBindingsRules || r.lacksBindingsRules(&next)
 		planned[table] = next
 	}
 	return planned, nil

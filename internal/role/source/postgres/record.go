@@ -15,9 +15,10 @@ import (
 const (
 	// recordPrefix and the name of a base table name the system row of its record.
 	recordPrefix = "table:"
-	// A record has the earliest version with its fields. extendedRecordFormatVersion adds recordExtension, and
-	// recordFormatVersion its LeafLoadCount.
-	recordFormatVersion         = 5
+	// A record has the earliest version with its fields. extendedRecordFormatVersion adds recordExtension,
+	// leafLoadRecordFormatVersion its LeafLoadCount, and recordFormatVersion its UsesBindingsRules.
+	recordFormatVersion         = 6
+	leafLoadRecordFormatVersion = 5
 	extendedRecordFormatVersion = 4
 	initialRecordFormatVersion  = 3
 	// minRecordFormatVersion is the earliest whose shape is usable. It only lacks later fields.
@@ -71,6 +72,8 @@ type recordExtension struct {
 	// LeafLoadCount grows with each record of one Token that begins a backlog for the rows of the UnconfirmedLeaves of
 	// the record before it. It needs version.LeafLoads.
 	LeafLoadCount uint64 `json:",omitempty"`
+	// UsesBindingsRules selects the decoding of version.Bindings, in tableState.getTransactionLimit and needsLeafEntries.
+	UsesBindingsRules bool `json:",omitempty"`
 }
 
 // decodeRecord returns a record without a shape for format version 1, and for a damaged one. That of an earlier release
@@ -88,10 +91,15 @@ func decodeRecord(encoded []byte) (*record, error) {
 
 // finishRecord sets the fields of r that derive from the others.
 func finishRecord(r record) *record {
-	if r.FormatVersion = recordFormatVersion; reflect.ValueOf(r.recordExtension).IsZero() {
-		r.FormatVersion = initialRecordFormatVersion
-	} else if r.LeafLoadCount == 0 {
+	switch {
+	case r.UsesBindingsRules:
+		r.FormatVersion = recordFormatVersion
+	case r.LeafLoadCount != 0:
+		r.FormatVersion = leafLoadRecordFormatVersion
+	case !reflect.ValueOf(r.recordExtension).IsZero():
 		r.FormatVersion = extendedRecordFormatVersion
+	default:
+		r.FormatVersion = initialRecordFormatVersion
 	}
 	// Strings and numbers always encode.
 	r.encoded, _ = json.Marshal(r)

@@ -21,6 +21,16 @@ const emptyLeavesSQL = `SELECT coalesce(bool_and(
 		CASE WHEN pg_relation_size(id) = 0 THEN pg_relation_filenode(id) IS NOT DISTINCT FROM file ELSE false END), false)
 	FROM set_config('lock_timeout', '100ms', true), unnest($1::oid[], $2::oid[]) AS leaves (id, file)`
 
+// createdAsPartitionsSQL selects whether the stream has carried every row of the leaves $1, because they have been
+// logged partitions since their creation, as have their ancestors. ATTACH and DETACH update the catalog row of each
+// column, so one that is still from the command which created the system columns rules both out.
+const createdAsPartitionsSQL = `SELECT coalesce(bool_and(c.relpersistence = 'p' AND c.relfilenode IN (0, c.oid) AND EXISTS (
+		SELECT FROM pg_attribute own JOIN pg_attribute system USING (attrelid)
+		WHERE attrelid = c.oid AND own.attinhcount > 0 AND system.attname = 'ctid'
+		AND own.xmin = system.xmin AND own.cmin = system.cmin AND own.xmax = '0' AND system.xmax = '0')), false)
+	FROM (SELECT unnest($1::oid[]) UNION SELECT relid::oid FROM unnest($1::oid[]) AS leaf, pg_partition_ancestors(leaf)) AS members (id)
+	LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = id OFFSET 0) AS c ON true WHERE id <> $2::oid`
+
 // maxAddedMemberBytes bounds the default of a column that is added without a load. Each status row repeats it.
 const maxAddedMemberBytes = 1 << 10
 
@@ -135,10 +145,13 @@ func (r *reconciler) amendRecord(
 		err = nil
 	}
 	switch {
-	case areEmpty && !a.isExtended:
 	case areEmpty:
-		// The leaves may have had rows until now, since VACUUM shrinks a file without a trace.
-		amended.Revision++
+		// An attached table may have had rows until now, since VACUUM shrinks a file without a trace.
+		var areCreated bool
+		err = r.query(ctx, createdAsPartitionsSQL, []any{previous.UnconfirmedLeaves, previous.Shape.OID}, &areCreated)
+		if !areCreated && a.isExtended {
+			amended.Revision++
+		}
 	case isFollowed && amended.Revision == previous.Revision &&
 		r.env.Endpoint.ClusterVersion.IsActive(version.LeafLoads):
 		amended.Revision++
