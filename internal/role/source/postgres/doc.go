@@ -38,6 +38,11 @@
 //     (TestRandomStatementsMatchSQL, TestLargeTransactionAppearsAtOneIndex).
 //   - An added column and a removed partition load nothing (TestAddedColumnNeedsNoLoad,
 //     TestRemovedPartitionDeletesOnlyItsKeys). A new one loads only itself (TestNewPartitionWithRowsIsLoadedAlone).
+//   - Rows count only between two inspections that show the same table (TestReloadKeepsValuesOfAddedColumn,
+//     TestSnapshotKeepsValuesOfAddedColumn, TestLoadOfDetachedPartitionLeavesNoRow).
+//   - The stream's connection runs no SQL on a mapped table (TestMigrationDuringSnapshotLeavesTheStreamIntact).
+//   - A load's locks are bounded in number and in time (TestLoadsStayWithinTheLockTable,
+//     TestStatementOfLoadIsBoundedInBytes, TestPausedSnapshotReleasesItsLocks).
 //   - DDL refuses only its table, and a bad row only its key (TestSchemaChangesReloadOnlyTheirTable,
 //     TestRowAboveTheLimitRefusesOnlyItsKey).
 //   - A change of a rolled-back savepoint is never published (TestSpilledSavepointIsRolledBack).

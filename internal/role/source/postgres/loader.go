@@ -24,6 +24,9 @@ const (
 	// A failed load, or one that another connector runs, is tried again after a delay that doubles between these.
 	minLoadRetryDelay = 250 * time.Millisecond
 	maxLoadRetryDelay = 8 * time.Second
+	// maxOutOfMemoryRetryDelay follows a full lock table, with which each attempt can fail the application's statements.
+	maxOutOfMemoryRetryDelay = 10 * time.Minute
+	codeOutOfMemory          = "53200"
 	// yieldDelay is how long a load waits for writers before it leaves its connection to another table.
 	yieldDelay = time.Second
 	// keepAliveInterval is well below idleTimeout.
@@ -124,7 +127,11 @@ func (s *session) maintainTable(ctx context.Context, first *tableState, limit *l
 			}
 			limit.Release(1)
 		}
-		delay = min(max(2*delay, minLoadRetryDelay), maxLoadRetryDelay)
+		maxDelay := maxLoadRetryDelay
+		if hasErrorCode(err, codeOutOfMemory) {
+			maxDelay, err = maxOutOfMemoryRetryDelay, fmt.Errorf("%w; max_locks_per_transaction may be too low for its partitions", err)
+		}
+		delay = min(max(2*delay, minLoadRetryDelay), maxDelay)
 		if err == nil {
 			delay = loadPollInterval
 		} else if ctx.Err() == nil && !errors.Is(err, errLoadedElsewhere) {

@@ -1,0 +1,35 @@
+# What bounds a load from PostgreSQL
+
+Three finds at 681ca51c had a limit in the wrong unit: readers instead of locks, pages instead of bytes, and a
+transaction's size instead of a load's progress.
+
+## Locks
+
+A statement through a partitioned table locks every partition and index. Four readers of 3,500 partitions need 28,000
+locks, and the default settings guarantee 6,400.
+
+| option | result |
+| --- | --- |
+| Read each partition by itself | Not built. It alone would work at any count, but the connector and the owner's function have privileges only on the parent. Each present and future partition would need a grant. |
+| Fewer readers for each table | It leaves three tables on each of several connectors. |
+| Refuse a table above the guaranteed size | The server has spare room, so tables that load today would be refused. |
+| Four advisory locks that stand for half of the lock table | Chosen (`lock_share.go`). They are held for one statement, and waiters queue in order. |
+
+## Bytes
+
+The owner's function returns only columns, so a statement cannot measure its rows first.
+
+| option | result |
+| --- | --- |
+| `FETCH` in batches | Batches that are large enough for small rows bound nothing for large ones. |
+| A cancel request from the connector | It needs a connection, and can hit the next statement. |
+| A fixed `statement_timeout` | Where planning thousands of partitions takes that long, every statement would shrink to one page. |
+| Size by the last statement, with a timeout of twice the expected duration | Chosen (`table_chunks.go`). |
+
+## Transactions during a load
+
+| option | result |
+| --- | --- |
+| Queue the transaction as a further backlog | Its patches could not tell the rows of earlier patches from later changes, since both have later versions. |
+| Compare only the new values with `max_transaction_size` | A feed above that limit would still turn its own backlog into endless full loads. |
+| Apply it as staged rows, up to the size of a frame | Chosen (`getTransactionLimit`). A transaction above 192 MiB with its previous values still restarts the load. |
