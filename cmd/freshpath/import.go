@@ -170,6 +170,9 @@ func (p *importPlan) addRows(ctx context.Context, writer *bulk.Writer, skippedCo
 		key, value, err := p.sorted.PopRow()
 		switch {
 		case errors.Is(err, io.EOF):
+			if rowIndex < p.rowCount {
+				fmt.Fprintf(os.Stderr, "%d of %d rows are replaced by a later row with the same key\n", p.rowCount-rowIndex, p.rowCount)
+			}
 			return writer.Finish(ctx)
 		case err != nil:
 			return wrapSortFailure(err)

@@ -11,7 +11,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -33,12 +34,13 @@ const (
 	// maxRowBytes holds the largest value when JSON escapes each of its bytes.
 	maxRowBytes = 32 << 20
 	// base64Suffix names the column that replaces another for bytes that the format cannot hold.
-	base64Suffix = "_base64"
-	utf8Mark     = "\ufeff"
-	// placeholder stands for a column in a key template. No command line can contain it.
-	placeholder     = "\x00"
+	base64Suffix    = "_base64"
+	utf8Mark        = "\ufeff"
 	readBufferBytes = 64 << 10
 )
+
+// columnReference matches $name or ${name} in a key template.
+var columnReference = regexp.MustCompile(`\$(?:([\pL\pM\pN_]+)|\{([^{}]+)\})`)
 
 // Options say how to read a file.
 type Options struct {
@@ -97,10 +99,14 @@ func openFile(input io.Reader, options Options) (*mapping, *lineReader, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	m.keyLiterals = strings.Split(os.Expand(options.KeyTemplate, func(name string) string {
+	m.keyLiterals = columnReference.Split(options.KeyTemplate, -1)
+	if slices.ContainsFunc(m.keyLiterals, func(literal string) bool { return strings.Contains(literal, "$") }) {
+		return nil, nil, fmt.Errorf("key template %q has a $ that names no column, expected $name or ${name}", options.KeyTemplate)
+	}
+	for _, match := range columnReference.FindAllStringSubmatch(options.KeyTemplate, -1) {
+		name := match[1] + match[2]
 		m.keyColumns, m.columns = append(m.keyColumns, normalizeName(name)), append(m.columns, newColumn(name))
-		return placeholder
-	}), placeholder)
+	}
 	m.ValueColumn, m.columns = normalizeName(m.ValueColumn), append(m.columns, newColumn(m.ValueColumn))
 	if len(m.keyColumns) == 0 {
 		return nil, nil, fmt.Errorf("key template %q names no column, expected $name or ${name} in it", options.KeyTemplate)

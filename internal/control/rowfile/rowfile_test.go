@@ -186,3 +186,16 @@ func FuzzReadRows(f *testing.F) {
 		}
 	})
 }
+
+func TestKeyTemplateAccountsForEachDollarSign(t *testing.T) {
+	const content = "store,Артикул,value\ns1,a,1\n"
+	for _, template := range []string{"price:{$store}:$артикул", "price:{${store}}:${Артикул}"} {
+		rows, err := describeRows(content, Options{KeyTemplate: template})
+		require.NoError(t, err)
+		require.Equal(t, []string{"price:{s1}:a=1"}, rows)
+	}
+	for _, template := range []string{"price:$store:${артикул", "price:$store:$", "price:$store:${}", "price:$store:$€"} {
+		_, err := describeRows(content, Options{KeyTemplate: template})
+		require.ErrorContains(t, err, "names no column", template)
+	}
+}
