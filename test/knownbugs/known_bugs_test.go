@@ -147,9 +147,9 @@ func TestKnownBugsShow(t *testing.T) {
 		for range maxAttemptCount {
 			var showsBug bool
 			if showsBug, err = runScript(); showsBug {
-				t.Skip("expected failure: the bug shows")
+				return
 			} else if err == nil && isRace {
-				t.Skip("expected failure: this run has missed the race")
+				t.Skip("inconclusive: this run has missed the race")
 			}
 		}
 		require.NoError(t, err, "the script has failed")
