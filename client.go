@@ -68,6 +68,8 @@ type Client struct {
 	localCache *client.LocalCache
 	openReads  client.OpenReads
 	replicas   client.Replicas
+	// isClosed ends the answers from the local cache and from replicas.
+	isClosed atomic.Bool
 
 	secondRoundCount, noSnapshotCount atomic.Int64
 }
@@ -114,10 +116,13 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 
 // Close ends every connection. Later reads are refused and later commits are unavailable.
 func (c *Client) Close() error {
+	c.isClosed.Store(true)
 	c.replicas.Close()
 	c.router.Close()
 	return nil
 }
+
+func (c *Client) hasReplicas() bool { return c.replicas.HasPrefixes() && !c.isClosed.Load() }
 
 // Statistics are counts since Dial.
 type Statistics struct {

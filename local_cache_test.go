@@ -165,3 +165,13 @@ func TestLocalCacheServesWhileNoCacheHasRecentSettings(t *testing.T) {
 		}
 	})
 }
+
+func TestClosedClientAnswersNothingLocally(t *testing.T) {
+	runWithOptions(t, localCacheOptions, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		session := client.NewSession()
+		readAndLocate(t, cluster, session, "order:1")
+		require.NoError(t, client.Close())
+		_, err := session.Get(t.Context(), "order:1")
+		require.ErrorIs(t, err, freshpath.ErrStale)
+	})
+}

@@ -152,7 +152,7 @@ func (s *Session) readPage(ctx context.Context, state *readState, query *paging.
 	// The routes can have been replaced since the prefix and the cursor were resolved.
 	item := &state.batch.Items[0]
 	state.tables[0], item.DefinitionID, item.Floor = table, table.DefinitionID, max(item.Floor, cursorFloor)
-	if !c.replicas.HasPrefixes() || !s.readReplicaPage(state, item) {
+	if !c.hasReplicas() || !s.readReplicaPage(state, item) {
 		c.router.ReadGroups(ctx, &state.batch, state.groups, false)
 	}
 	var results [1]Result

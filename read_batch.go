@@ -76,7 +76,7 @@ func (s *Session) answerKeys(
 	if buffer != nil {
 		state, replyBuffer = &buffer.state, &buffer.reply
 	}
-	if c.replicas.HasPrefixes() && s.readReplicas(keys, results, option, replyBuffer) {
+	if c.hasReplicas() && s.readReplicas(keys, results, option, replyBuffer) {
 		return nil
 	}
 	s.floors.Router.PrefetchRoutes()
@@ -162,7 +162,7 @@ func (s *Session) readOnce(ctx context.Context, state *readState, keys []string,
 
 func (s *Session) prepareRead(ctx context.Context, state *readState, keys []string, usesLocalCache bool) error {
 	c, batch := s.client, &state.batch
-	usesLocalCache = usesLocalCache && c.router.HoldsLocalCacheLease(state.startedAt)
+	usesLocalCache = usesLocalCache && !c.isClosed.Load() && c.router.HoldsLocalCacheLease(state.startedAt)
 	finder := c.router.NewRouteFinder()
 	state.routes = finder.Table
 	var table *discovery.Table

@@ -19,6 +19,8 @@ class ArgumentTest(unittest.TestCase):
         calls: list[tuple[str, Callable[[], object]]] = [
             ("redis_client has type=redis.asyncio.client.Redis", lambda: create_client(redis.asyncio.Redis())),
             ("redis_client has type=builtins.str", lambda: create_client("redis://:hidden@cache")),
+            ("encoding='latin-1'", lambda: create_client(redis.Redis(encoding="latin-1"))),
+            ("encoding_errors='replace'", lambda: create_client(redis.Redis(encoding_errors="replace"))),
             ("element of secrets has type=bytes", lambda: client.resume_cookies({}, secrets=[b"hidden"])),
             ("secrets has type=bytes", lambda: client.resume_cookies({}, secrets=b"hidden")),
             ("secrets is one string", lambda: client.resume_cookies({}, secrets="hidden")),

@@ -7,7 +7,7 @@ import {
   convertFailure, readEvents, replyTimeoutMs, sendRequest, type FailureFields, type HttpOptions,
 } from "./event-stream.js";
 import type { CommitIndex } from "./indexes.js";
-import type { Row } from "./pages.js";
+import { decodeKey, type Row } from "./pages.js";
 import { Watermark, type ClockReading, type Label, type WatermarkFields } from "./watermarks.js";
 
 const retryDelayMs = 250;
@@ -45,7 +45,6 @@ interface RefusalFields {
   reason: string;
 }
 
-/** A key that is not UTF-8 is listed in base64, because its string would not be unique. */
 class Changes extends Map<string, Row | null> {
   replacesAll = false;
 
@@ -60,9 +59,9 @@ class Changes extends Map<string, Row | null> {
     if (name === "reset") this.replaceAll();
     if (name !== "row") return;
     const fields = data as RowFields;
-    const key = fields.key ?? Buffer.from(fields.key_base64 ?? "", "base64").toString();
+    const key = fields.key ?? decodeKey(Buffer.from(fields.key_base64 ?? "", "base64"));
     const value = Buffer.from(fields.value_base64 ?? fields.value ?? "", fields.value_base64 ? "base64" : "utf8");
-    this.set(fields.key ?? fields.key_base64 ?? "", fields.found ? { key, value, version: fields.version } : null);
+    this.set(key, fields.found ? { key, value, version: fields.version } : null);
   }
 
   takeChanges(later: Changes): void {

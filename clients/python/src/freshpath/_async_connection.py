@@ -11,6 +11,7 @@ import redis
 import redis.asyncio
 
 from ._connection import (
+    CALL_ERRORS,
     REPLY_POLL_SECONDS,
     CommitSender,
     Connection,
@@ -39,14 +40,12 @@ class AsyncConnection(Connection):
     async def call_async(self, *arguments: str | bytes | int, node: Any = None) -> Any:
         try:
             return await self._redis.execute_command(*arguments, **list_options(node))
-        except (redis.RedisError, UnicodeEncodeError) as error:
+        except CALL_ERRORS as error:
             raise_translated(error)
 
     async def run_blocking(self, function: Callable[[], Value], is_cancelable: bool) -> Value:
         """Unless is_cancelable, a cancellation takes effect only when function has ended."""
         self._loop = asyncio.get_running_loop()
-        if self._is_cluster and not self._redis.get_nodes():
-            await self._redis.initialize()
         result, cancellation = asyncio.wrap_future(run_in_background(function)), None
         # A result that nobody awaits any more is not logged as lost.
         result.add_done_callback(asyncio.Future.exception)
@@ -64,6 +63,14 @@ class AsyncConnection(Connection):
     def _submit(self, coroutine: Coroutine[Any, Any, Value]) -> futures.Future[Value]:
         assert self._loop is not None
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+
+    def list_nodes(self, failed_node: Any = None) -> list[Any]:
+        if self._is_cluster and not self._redis.get_nodes():
+            try:
+                self._submit(self._redis.initialize()).result()
+            except CALL_ERRORS as error:
+                raise_translated(error)
+        return super().list_nodes(failed_node)
 
     def call_command(self, *arguments: str | bytes | int, node: Any = None) -> Any:
         return self._submit(self.call_async(*arguments, node=node)).result()

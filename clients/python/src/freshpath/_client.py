@@ -1,3 +1,4 @@
+import codecs
 import inspect
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -14,13 +15,20 @@ from ._token import decode_token
 from ._tracing import check_tracer
 
 
-def check_redis_client(redis_client: object, is_async: bool) -> None:
+def check_redis_client(redis_client: Any, is_async: bool) -> None:
     execute_command = getattr(redis_client, "execute_command", None)
     if execute_command is None or inspect.iscoroutinefunction(execute_command) != is_async:
         actual = f"{type(redis_client).__module__}.{type(redis_client).__name__}"
         raise InvalidError(
             f"redis_client has type={actual}, expected a blocking redis.Redis or redis.RedisCluster for a Client, "
             "or one of redis.asyncio for an AsyncClient"
+        )
+    # Watches, pages and the other clients use UTF-8, and a replaced character would name another key.
+    encoder = redis_client.get_encoder()
+    if codecs.lookup(encoder.encoding).name != "utf-8" or encoder.encoding_errors not in ("strict", "surrogateescape"):
+        raise InvalidError(
+            f"redis_client has encoding={encoder.encoding!r} and encoding_errors={encoder.encoding_errors!r}, "
+            "expected 'utf-8' and 'strict'"
         )
 
 

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 
 import redis
 from redis.client import NEVER_DECODE
+from redis.exceptions import RedisClusterException
 
 from ._errors import InvalidError, UnauthorizedError
 from ._outcome import parse_outcome
@@ -29,6 +30,9 @@ DESCRIBE_HEDGE_SECONDS = 0.2
 REPLY_POLL_SECONDS = 0.05
 # The drift allowance of an older sample would use too much of an attempt's lifetime.
 MAX_SAMPLE_AGE_SECONDS = 30.0
+
+# raise_translated takes these. A RedisClusterException is no RedisError.
+CALL_ERRORS = (redis.RedisError, RedisClusterException, UnicodeEncodeError)
 
 Value = TypeVar("Value")
 # Sends FCOMMIT with these arguments, and returns the commit index.
@@ -121,6 +125,8 @@ def translate_error(error: Exception) -> InvalidError | UnauthorizedError | None
 def raise_translated(error: Exception) -> NoReturn:
     if (refusal := translate_error(error)) is not None:
         raise refusal from error
+    if isinstance(error, RedisClusterException):
+        raise redis.ConnectionError(str(error)) from error
     raise error
 
 
@@ -221,7 +227,7 @@ class Connection:
     def call_command(self, *arguments: str | bytes | int, node: Any = None) -> Any:
         try:
             return self._redis.execute_command(*arguments, **list_options(node))
-        except (redis.RedisError, UnicodeEncodeError) as error:
+        except CALL_ERRORS as error:
             raise_translated(error)
 
     def _fetch_description(self, timeout_seconds: float | None) -> Any:
