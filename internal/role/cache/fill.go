@@ -104,6 +104,7 @@ func (f *fillCall) complete() {
 	d := f.dataset
 	d.store.Lock()
 	d.fills.removeCall(f)
+	d.adjustWarmingFills(f)
 	f.completeLeases()
 	d.unlockAndSendCalls(true)
 	resumeReads(f.resumed)

@@ -105,6 +105,7 @@ func (d *dataset) transferPartitions(
 		loads.Go(func() {
 			if ctx.Err() == nil && d.loadPartition(ctx, info, caches, replicaIndex) {
 				loadedCount.Add(1)
+				d.resumeResidentReads(info.Prefix)
 			}
 			replicaIndexes <- replicaIndex
 		})
