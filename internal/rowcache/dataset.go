@@ -50,7 +50,7 @@ type Dataset struct {
 // NewDataset returns an empty Dataset at position zero.
 func NewDataset(store *Store, owner Owner) *Dataset {
 	d := &Dataset{Tracker: freshness.NewTracker(0), store: store, owner: owner}
-	d.partitions.seed = rand.Uint64()
+	d.partitions.seed, d.policy.loadTrimIndexes = rand.Uint64(), map[*PartitionLoad]freshness.CommitIndex{}
 	d.StartGeneration(0)
 	return d
 }
@@ -90,7 +90,14 @@ func (d *Dataset) StartGeneration(position freshness.CommitIndex) {
 }
 
 // TrimWindow discards the changes through index, and reports whether none is left. It releases the lock between chunks.
+// It keeps what an open PartitionLoad needs to join its transfer, however long that takes.
 func (d *Dataset) TrimWindow(index freshness.CommitIndex) (isEmpty bool) {
+	d.store.Lock()
+	d.policy.trimIndex = index
+	for _, loadIndex := range d.policy.loadTrimIndexes {
+		index = min(index, loadIndex)
+	}
+	d.store.Unlock()
 	for hasDiscarded := true; hasDiscarded; {
 		d.store.Lock()
 		hasDiscarded, isEmpty = d.window.discardThrough(index), d.window.byteCount == 0

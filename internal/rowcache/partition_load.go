@@ -45,12 +45,16 @@ func (d *Dataset) BeginPartitionLoad(info PartitionInfo) *PartitionLoad {
 	if tracked.usage.isLoading || tracked.rows.Load() != nil && !tracked.lacksOrder() {
 		return nil
 	}
-	tracked.usage.isLoading, tracked.usage.retryRound = true, d.policy.round+retryRoundCount
-	return &PartitionLoad{
+	usage := &tracked.usage
+	usage.backoffRoundCount = min(max(2*usage.backoffRoundCount, retryRoundCount), maxRetryRoundCount)
+	usage.isLoading, usage.retryRound = true, d.policy.round+usage.backoffRoundCount
+	load := &PartitionLoad{
 		Request: partition.Request{Prefix: info.Prefix, MaxBytes: maxBytes},
 		dataset: d, tracked: tracked, generation: d.generation.Load(), score: info.Score,
-		IsRebuild: tracked.lacksOrder(), needsOrder: tracked.usage.needsOrder,
+		IsRebuild: tracked.lacksOrder(), needsOrder: usage.needsOrder,
 	}
+	d.policy.loadTrimIndexes[load] = d.policy.trimIndex
+	return load
 }
 
 // End allows another load of the partition.
@@ -58,6 +62,7 @@ func (l *PartitionLoad) End() {
 	l.dataset.store.Lock()
 	defer l.dataset.store.Unlock()
 	l.tracked.usage.isLoading = false
+	delete(l.dataset.policy.loadTrimIndexes, l)
 }
 
 // InstallTransfer adds the changes that follow transfer from the window, and then makes the partition complete. It
@@ -103,7 +108,8 @@ func (l *PartitionLoad) reserveMemory(transfer *partition.Transfer) error {
 	store.Lock()
 	defer store.Unlock()
 	if transfer.ExcessBytes > 0 {
-		l.tracked.usage.minBytes, l.tracked.usage.retryRound = transfer.ExcessBytes, 0
+		usage := &l.tracked.usage
+		usage.minBytes, usage.retryRound, usage.backoffRoundCount = transfer.ExcessBytes, 0, 0
 		return partition.ErrTooLarge
 	}
 	if err := l.checkTransfer(transfer); err != nil {

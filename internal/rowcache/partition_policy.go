@@ -1,5 +1,7 @@
 package rowcache
 
+import "github.com/betterfield/freshpath/internal/protocol/freshness"
+
 // A partition is complete while that costs less memory than entries for the keys that are read would. Time is counted
 // in misses of the entry table. A partition's horizon is the number of misses that would fill the table with its
 // entries: a key that is read less often than once in that time is not worth an entry. Its score is the memory of
@@ -14,8 +16,9 @@ const (
 	minKeptScore        = 1. / 5
 	keptHorizonCount    = 2
 	minFailedRoundCount = 15
-	// retryRoundCount rounds follow a failed load.
-	retryRoundCount = 25
+	// retryRoundCount rounds follow a failed load. That doubles with each further failure, up to maxRetryRoundCount.
+	retryRoundCount    = 25
+	maxRetryRoundCount = 32 * retryRoundCount
 	// After maxIdleRoundCount rounds without a miss, a partition that is not complete is no longer measured.
 	maxIdleRoundCount = 300
 	// maxPlannedCount bounds the loads of one round.
@@ -50,11 +53,16 @@ type partitionUsage struct {
 	score float64
 	// missedRound is the round that followed its last miss.
 	missedRound, passedRound, retryRound int
+	// backoffRoundCount is the delay that the last load has set, or zero if that has not failed.
+	backoffRoundCount int
 }
 
 // partitionPolicy is guarded by the Store's lock.
 type partitionPolicy struct {
 	round, completeCount int
+	// trimIndex is the last argument of TrimWindow. loadTrimIndexes has its value at the start of each open load.
+	trimIndex       freshness.CommitIndex
+	loadTrimIndexes map[*PartitionLoad]freshness.CommitIndex
 	// missCounters finds the prefixes that miss often. Another prefix decrements a counter, and takes it at zero.
 	missCounters *[missCounterCount]missCounter
 }
@@ -129,7 +137,8 @@ func (d *Dataset) recordInstallation(tracked *trackedPartition, score float64) {
 		// The plan has divided by a lower bound.
 		score *= float64(usage.minBytes) / float64(byteCount)
 	}
-	usage.score, usage.minBytes, usage.passedRound, usage.retryRound = score, byteCount, d.policy.round, 0
+	usage.score, usage.minBytes, usage.passedRound = score, byteCount, d.policy.round
+	usage.retryRound, usage.backoffRoundCount = 0, 0
 }
 
 func (d *Dataset) restartMeasurement(tracked *trackedPartition) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -60,8 +59,7 @@ func (p *partStream) sendProbe(demandedIndex freshness.CommitIndex) error {
 
 // readUpdate returns the next frame that holds an update, which must have one of kinds. Its changes are a copy.
 func (p *partStream) readUpdate(kinds ...wire.Kind) (kind wire.Kind, frame update, err error) {
-	timeout := time.AfterFunc(idleTimeout, func() { p.conn.CloseWithCause(fmt.Errorf("no frame for %v", idleTimeout)) })
-	defer timeout.Stop()
+	defer p.conn.CloseOnStall(idleTimeout)()
 	for {
 		var payload []byte
 		switch kind, payload, err = p.conn.ReadKnownFrame(lastKind); {

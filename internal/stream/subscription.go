@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -213,6 +214,14 @@ func (s *subscription) receiveFrame() error {
 		err = s.probeIfDue(reported, now)
 	}
 	return err
+}
+
+// measureFrameStall is wire.Conn.MeasureFrameStall for any goroutine.
+func (s *subscription) measureFrameStall() time.Duration {
+	if !s.isConnected.Load() {
+		return math.MaxInt64
+	}
+	return s.conn.MeasureFrameStall()
 }
 
 // recordAdvance precedes enqueueEvent.

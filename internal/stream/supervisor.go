@@ -113,11 +113,13 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 		}
 		s.observeDemands(&state)
 		state.isIdle = s.subscription.selectPace(state.reading) == freshness.PaceIdle
-		state.isSilent = silence > stallTimeout || state.isThrottled
 		if silence > stallTimeout {
 			// A host that has rebooted resets the connection only when it receives something.
 			watch.SendSignal(s.subscription.probeRequests)
 		}
+		// A large frame can take longer than any timeout.
+		silence = min(silence, s.subscription.measureFrameStall())
+		state.isSilent = silence > stallTimeout || state.isThrottled
 		timeout, position := idleTimeout, s.getReceivedPosition()
 		if state.isThrottled && position == s.throttledPosition {
 			timeout = max(timeout, s.throttleTimeout)

@@ -14,6 +14,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/protocol/threads"
 	"github.com/betterfield/freshpath/internal/rowcache/partition"
@@ -51,19 +52,21 @@ type PartitionedDataset interface {
 
 // partitionServer answers the wire.MethodPartition calls of a node.
 type partitionServer struct {
-	reader    PartitionReader
-	turns     *semaphore.Weighted
-	bandwidth *rate.Limiter
+	reader PartitionReader
+	// replyMemory is charged for the transfers that the callers have not received yet.
+	replyMemory *memory.Budget
+	turns       *semaphore.Weighted
+	bandwidth   *rate.Limiter
 }
 
 // newPartitionServer returns nil unless reader is a PartitionReader.
-func newPartitionServer(reader lookup.Reader) *partitionServer {
+func newPartitionServer(reader lookup.Reader, replyMemory *memory.Budget) *partitionServer {
 	partitionReader, isSupported := reader.(PartitionReader)
 	if !isSupported {
 		return nil
 	}
 	return &partitionServer{
-		reader: partitionReader, turns: semaphore.NewWeighted(maxTransferBytes),
+		reader: partitionReader, replyMemory: replyMemory, turns: semaphore.NewWeighted(maxTransferBytes),
 		bandwidth: rate.NewLimiter(transferBytesPerSecond, partition.MaxBytes),
 	}
 }
@@ -90,6 +93,9 @@ func (s *partitionServer) sendTransfer(ctx context.Context, call wire.Call, requ
 		return errors.New("overloaded: too many transfers of partitions are waiting")
 	}
 	defer s.turns.Release(weight)
+	if s.replyMemory.IsUnderPressure() {
+		return errors.New("overloaded: too many replies are unsent")
+	}
 	threads.Expand()
 	transfer, err := s.reader.ReadPartition(request)
 	if err != nil {

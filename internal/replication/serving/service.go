@@ -14,7 +14,7 @@ import (
 // RegisterReadService serves wire.ServiceRead: status calls from publisher and reads and partitions from reader.
 // A source member passes a nil reader, because it serves reads only against escalation tokens.
 func RegisterReadService(env *environment.Environment, publisher *stream.Publisher, reader lookup.Reader) {
-	partitions := newPartitionServer(reader)
+	partitions := newPartitionServer(reader, &env.ReplyMemory)
 	env.Server.Handle(wire.ServiceRead, func(ctx context.Context, conn *wire.Conn) {
 		var transfers sync.WaitGroup
 		defer transfers.Wait()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +30,7 @@ const (
 	// maxWarmupLoadCount loads start at each of those replicas. That keeps them busy while loads wait for the stream to
 	// reach their index, and the faster one gets more of the partitions.
 	maxWarmupLoadCount = 32
-	// transferTimeout covers one sender's queue, its reply, and the stream's arrival at the reply's index.
+	// transferTimeout bounds a stall of a sender's replies, and the wait for the stream to reach a reply's index.
 	transferTimeout = 4 * time.Second
 )
 
@@ -86,7 +85,7 @@ func (d *dataset) loadPartitions(
 }
 
 // transferPartitions is loadPartitions for the largest acceptable sizes. It starts loadsPerReplica loads at a time
-// at each of replicaCount replicas.
+// at each of replicaCount replicas. It returns once ctx ends, and the transfers that have started then continue.
 func (d *dataset) transferPartitions(
 	ctx context.Context, partitions []rowcache.PartitionInfo, caches []topology.Node, loadsPerReplica, replicaCount int,
 ) int {
@@ -94,23 +93,34 @@ func (d *dataset) transferPartitions(
 	for i := range cap(replicaIndexes) {
 		replicaIndexes <- i % replicaCount
 	}
-	var loads sync.WaitGroup
+	// Each load holds an element of replicaIndexes.
+	takeReplicaIndex := func() (replicaIndex int, isTaken bool) {
+		select {
+		case replicaIndex = <-replicaIndexes:
+		case <-ctx.Done():
+		}
+		return replicaIndex, ctx.Err() == nil
+	}
 	var loadedCount atomic.Int64
 	for _, info := range partitions {
 		// The stream keeps no other partition up to date.
 		if !d.request.Filter.Slots.Contains(keyspace.ComputeSlot([]byte(info.Prefix))) {
 			continue
 		}
-		replicaIndex := <-replicaIndexes
-		loads.Go(func() {
-			if ctx.Err() == nil && d.loadPartition(ctx, info, caches, replicaIndex) {
+		replicaIndex, isTaken := takeReplicaIndex()
+		if !isTaken || !d.cache.startGoroutine(func() {
+			if d.loadPartition(ctx, info, caches, replicaIndex) {
 				loadedCount.Add(1)
 				d.resumeResidentReads(info.Prefix)
 			}
 			replicaIndexes <- replicaIndex
-		})
+		}) {
+			return int(loadedCount.Load())
+		}
 	}
-	loads.Wait()
+	for range cap(replicaIndexes) {
+		takeReplicaIndex()
+	}
 	return int(loadedCount.Load())
 }
 
@@ -132,7 +142,7 @@ func (d *dataset) loadPartition(
 	defer expectedBytes.Release(int64(load.Request.MaxBytes))
 	outcome := "failed"
 	for _, address := range d.listPartitionSenders(caches, replicaIndex) {
-		err := d.fetchPartition(ctx, load, d.cache.partitionLoads.pool.GetPeer(address))
+		err := d.fetchPartition(load, d.cache.partitionLoads.pool.GetPeer(address))
 		if err == nil {
 			isSender := func(node topology.Node) bool { return node.NodeAddress == address }
 			if outcome = "loaded"; slices.ContainsFunc(caches, isSender) {
@@ -145,6 +155,9 @@ func (d *dataset) loadPartition(
 			break
 		}
 		d.cache.env.Logger.Debug("a partition was not loaded", "prefix", info.Prefix, "address", address, "error", err)
+		if ctx.Err() != nil {
+			break
+		}
 	}
 	d.cache.metrics.partitionLoads.WithLabelValues(outcome).Inc()
 	return outcome == "loaded" || outcome == "copied"
@@ -169,24 +182,29 @@ func (d *dataset) listPartitionSenders(caches []topology.Node, replicaIndex int)
 	return addresses
 }
 
-func (d *dataset) fetchPartition(ctx context.Context, load *rowcache.PartitionLoad, sender *routing.Peer) error {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	caller, err := sender.GetCaller(ctx)
+func (d *dataset) fetchPartition(load *rowcache.PartitionLoad, sender *routing.Peer) error {
+	caller, err := sender.GetCaller(d.ctx)
 	if err != nil {
 		return err
 	}
 	if caller.Version < wire.PartitionReadVersion {
 		return fmt.Errorf("version=%d of the read service has no partitions", caller.Version)
 	}
-	payload, err := caller.Call(ctx, wire.MethodPartition, load.Request.AppendTo)
-	if err != nil {
+	stopStallCheck := caller.CloseOnStall(transferTimeout)
+	payload, err := caller.Call(d.ctx, wire.MethodPartition, load.Request.AppendTo)
+	if stopStallCheck(); err != nil {
+		if d.ctx.Err() != nil {
+			// Nothing else stops the reply.
+			caller.Close()
+		}
 		return err
 	}
 	transfer, err := partition.DecodeTransfer(payload)
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(d.ctx, transferTimeout)
+	defer cancel()
 	d.rows.Tracker.WaitForPosition(ctx, transfer.Index)
 	defer threads.ExpandIfSlow(time.Now())
 	return load.InstallTransfer(transfer)

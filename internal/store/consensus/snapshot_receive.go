@@ -198,11 +198,11 @@ func (s *snapshotTransfers) receiveRows(transfer *incomingTransfer, restore chan
 	defer s.incoming.Store(nil)
 	checksum := xxh3.New()
 	for {
-		timeout := time.AfterFunc(snapshotIdleTimeout, transfer.conn.Close)
+		stopStallCheck := transfer.conn.CloseOnStall(snapshotIdleTimeout)
 		transfer.isReading.Store(true)
 		kind, payload, err := transfer.conn.ReadKnownFrame(lastKind)
 		transfer.isReading.Store(false)
-		timeout.Stop()
+		stopStallCheck()
 		switch {
 		case err != nil:
 			return err

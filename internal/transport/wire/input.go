@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
@@ -34,6 +35,8 @@ type inputState struct {
 	inputMemory memory.InputReservation
 	// inputRefusal, unless it is nil, is why the current frame was discarded.
 	inputRefusal error
+	// partReceivedAt is when inputReader has last read from the socket, or nil. Any goroutine may load it.
+	partReceivedAt atomic.Pointer[time.Time]
 }
 
 // AddWorkingSet makes each read of the socket prefetch the targets of objects. Only the reader may call it.
@@ -186,6 +189,7 @@ func (r inputReader) Read(data []byte) (byteCount int, err error) {
 func (c *Conn) readSocket(data []byte) (int, error) {
 	byteCount, err := c.transport.Read(data)
 	c.arrivals.recordRead(byteCount == len(data))
+	c.partReceivedAt.Store(new(time.Now()))
 	return byteCount, err
 }
 
