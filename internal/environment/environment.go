@@ -47,6 +47,8 @@ type Environment struct {
 	// Admission decides for the reads of every protocol.
 	Admission  admission.Controller
 	WriteDelay WriteDelay
+	// ApplyQueues tells subscribers whether a lag is this node's own.
+	ApplyQueues stream.ApplyQueues
 
 	FileSystem    vfs.FS
 	DataDirectory string

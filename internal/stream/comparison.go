@@ -189,6 +189,9 @@ func (s *selector) leaveUpstream(selected *observation) {
 	case s.isStarved():
 		s.avoidMembers()
 	}
+	if s.isFailedCrossing(selected) && !s.isInBackoff() {
+		s.startBackoff()
+	}
 	if s.isThrottled {
 		s.current.throttledIndex = s.position + 1
 	}

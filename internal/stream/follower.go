@@ -49,6 +49,10 @@ type Follower struct {
 	hasConflict      atomic.Bool
 	// advancedAt is the clock.Time of the last frame with a new position or watermark.
 	advancedAt atomic.Int64
+	// receivedMoment is the freshness.Moment of the newest watermark whose changes have arrived. upstreamAge is the
+	// time.Duration that the upstream gave its newest one.
+	receivedMoment atomic.Uint64
+	upstreamAge    atomic.Int64
 	// These belong to the current subscription. hasAge says that the Tracker has a watermark, or will once the
 	// queue is empty. discardedAt is the latest cutoff of the Validity for which the watermarks were discarded.
 	hasAge          bool
@@ -106,6 +110,7 @@ func (f *Follower) DescribeFailure() string {
 func (f *Follower) Run(ctx context.Context) error {
 	f.receivedPosition.Store(uint64(f.Tracker.Load().Position))
 	f.hasAge, f.upstreamClocks = f.Tracker.Load().Newest.Moment != freshness.UnknownMoment, map[string]*upstreamClock{}
+	defer f.host.ApplyQueues.addQueue(f.queue)()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.applyEvents(groupCtx) })
 	s := supervisor{Follower: f, selector: selector{self: f.host.Self, resetMode: f.Request.Reset},

@@ -167,12 +167,15 @@ type update struct {
 	isLimited bool
 	// isDelayed says that the publisher's own input waits for longer than leadMargin.
 	isDelayed bool
+	// isPrompt is the result of ApplyQueues.isPrompt. It is sent only with an age above maxRelayDelay.
+	isPrompt bool
 }
 
 // The tags of an update.
 const (
 	tagLimited codec.Tag = iota + 1
 	tagDelayed
+	tagPrompt
 )
 
 func (u *update) appendTo(buffer []byte) []byte {
@@ -182,6 +185,7 @@ func (u *update) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.ProbeSentAt), u.echo.Held)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed)
 	buffer = codec.AppendBoolField(codec.AppendBoolField(buffer, tagLimited, u.isLimited), tagDelayed, u.isDelayed)
+	buffer = codec.AppendBoolField(buffer, tagPrompt, u.isPrompt)
 	return append(codec.EndFields(buffer), u.segment.Changes...)
 }
 
@@ -195,7 +199,7 @@ func decodeUpdate(payload []byte) (u update, err error) {
 	u.echo.ProbeSentAt, u.echo.Held = clock.Time(decoder.ReadUint()), decoder.ReadDuration()
 	u.echo.Age, u.echo.Elapsed = decoder.ReadDuration(), decoder.ReadDuration()
 	fields := decoder.ReadFields()
-	u.isLimited, u.isDelayed = fields.GetBool(tagLimited), fields.GetBool(tagDelayed)
+	u.isLimited, u.isDelayed, u.isPrompt = fields.GetBool(tagLimited), fields.GetBool(tagDelayed), fields.GetBool(tagPrompt)
 	u.segment.Changes = decoder.ReadRemaining()
 	return u, decoder.Finish()
 }

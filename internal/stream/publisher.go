@@ -62,6 +62,8 @@ type PublisherOptions struct {
 	Name     string
 	Clock    clock.Clock
 	Validity *Validity
+	// ApplyQueues is nil, or that of the Host of the Followers that supply the feeds.
+	ApplyQueues *ApplyQueues
 	// FindFeed returns the feed of request. It must fail unless the feed holds every change that
 	// request.Filter selects, because a subscriber takes the absence of a change as proof.
 	FindFeed func(request *Request) (Feed, error)

@@ -46,6 +46,10 @@ type streamState struct {
 	// reported a delay, or zero. isLimited says that a frame has waited for bandwidth in that time.
 	lateness  time.Duration
 	isLimited bool
+	// backlog is how much older the received changes are than those that the upstream has.
+	backlog time.Duration
+	// isPrompt is Status.isPrompt of the upstream.
+	isPrompt bool
 }
 
 // selector chooses the upstream of a Follower. It is a pure state machine.
@@ -53,6 +57,7 @@ type selector struct {
 	self      topology.Node
 	resetMode ResetMode
 	streamState
+	crossingState
 	observations []*observation
 	// current is the upstream, or nil.
 	current *observation
@@ -84,7 +89,7 @@ func (s *selector) isYoung(o *observation) bool {
 
 func (s *selector) isStopped() bool { return s.now.Sub(s.advancedAt) > s.getThreshold()-pollInterval }
 
-func (s *selector) isHealthy() bool { return s.isYoung(s.current) }
+func (s *selector) isHealthy() bool { return s.isYoung(s.current) && !s.isLinkSaturated() }
 
 // isStarved reports whether a member does not send a bypass stream fast enough.
 func (s *selector) isStarved() bool {
@@ -125,22 +130,28 @@ func (s *selector) selectUpstream(state streamState) bool {
 	}
 	s.streamState = state
 	if s.current != nil {
-		s.current.Status = Status{Position: state.watermark.Index, Moment: state.watermark.Moment, HasLog: true}
+		s.current.setStatus(Status{
+			Position: state.watermark.Index, Moment: state.watermark.Moment, HasLog: true, isPrompt: state.isPrompt,
+		}, state.now)
+		s.updateBackoff()
 		s.updateHysteresis()
 	}
 	s.updateSearch()
-	continuing := s.selectContinuing()
-	selected := continuing
+	continuing := s.selectContinuing(s.observations)
+	selected, isRelay := continuing, false
 	// A slow handshake shows no gap in the upstream's log.
 	if !s.hasSlowHandshake {
 		selected = cmp.Or(s.selectAcrossGap(continuing), continuing)
+	}
+	if selected != nil && selected == continuing {
+		selected, isRelay = s.limitCrossing(selected)
 	}
 	if selected == nil || selected == s.current || s.hasSlowHandshake && !s.isYoung(selected) {
 		return false
 	}
 	// A peer that is not ahead may have just lost the same upstream, and would follow this node in turn.
 	mayFormCycle := selected.Node.Role == s.self.Role && selected.Position <= s.position
-	if s.current == nil && (!s.isYoung(selected) || mayFormCycle) && !s.isSurveyComplete() {
+	if s.current == nil && !isRelay && (!s.isYoung(selected) || mayFormCycle) && !s.isSurveyComplete() {
 		return false
 	}
 	if s.current != nil {
@@ -162,6 +173,7 @@ func (s *selector) updateHysteresis() {
 	if upstreamAge != freshness.UnknownAge {
 		if s.peakAge = max(s.peakAge, upstreamAge); upstreamAge < s.peakAge-threshold {
 			s.peakAge, s.catchUpEndsAt = upstreamAge, s.now.Add(catchUpDuration)
+			s.extendBackoff()
 		}
 	}
 	if s.isHealthy() || s.isSilent {
@@ -190,12 +202,12 @@ func (s *selector) isReturnDue(o *observation) bool {
 }
 
 // selectContinuing returns the best of the upstream and the candidates that can continue, or nil.
-func (s *selector) selectContinuing() *observation {
+func (s *selector) selectContinuing(candidates []*observation) *observation {
 	best := s.current
 	if best != nil && best.IsFallback && best.Position <= s.position {
 		best = nil
 	}
-	for _, o := range s.observations {
+	for _, o := range candidates {
 		if !s.isExcluded(o) && !o.IsFallback && s.canContinue(o) && (best == nil || s.isBetter(o, best)) {
 			best = o
 		}

@@ -17,13 +17,20 @@ type Status struct {
 	Moment freshness.Moment
 	// HasLog says that a subscription from Request.From needs no reset.
 	HasLog bool
+	// isPrompt says that neither the node nor the path from it adds more than maxRelayDelay to the age.
+	isPrompt bool
 	// echo has a reading of the node's clock, which arrived at receivedAt.
 	echo       freshness.Echo
 	receivedAt clock.Time
 }
 
-// tagRevokingFailure, in the reply to a status call, carries the text of a revokingError.
-const tagRevokingFailure codec.Tag = 1
+// The tags of the reply to a status call.
+const (
+	// tagRevokingFailure carries the text of a revokingError.
+	tagRevokingFailure codec.Tag = iota + 1
+	// tagPromptStatus carries the result of ApplyQueues.isPrompt.
+	tagPromptStatus
+)
 
 // FetchStatus asks peer about the dataset that request would subscribe to.
 func FetchStatus(ctx context.Context, nodeClock clock.Clock, peer Caller, request *Request) (Status, error) {
@@ -39,7 +46,9 @@ func FetchStatus(ctx context.Context, nodeClock clock.Clock, peer Caller, reques
 	status := Status{Position: freshness.ReadIndex(&decoder), Moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration()), HasLog: decoder.ReadBool()}
 	status.echo, status.receivedAt = freshness.Echo{ProbeSentAt: sentAt, Age: freshness.UnknownAge, Elapsed: decoder.ReadDuration()}, nodeClock.Now()
 	fields := decoder.ReadFields()
-	switch failure := wire.RemoteError(fields.GetString(tagRevokingFailure)); {
+	failure := wire.RemoteError(fields.GetString(tagRevokingFailure))
+	status.isPrompt = fields.GetBool(tagPromptStatus) && status.receivedAt.Sub(sentAt) <= maxRelayDelay
+	switch {
 	case decoder.Finish() != nil:
 		return Status{}, decoder.Finish()
 	case failure != "":
@@ -103,10 +112,12 @@ func isLogWithin(feed Feed, position freshness.CommitIndex, maxBytes int) bool {
 }
 
 func (p *Publisher) encodeStatus(status Status, revokingFailure string) wire.Encoder {
+	isPrompt := p.ApplyQueues.isPrompt()
 	return func(buffer []byte) []byte {
 		now := p.Clock.Now()
 		buffer = codec.AppendUint(codec.AppendUint(buffer, status.Position), status.Moment.ComputeAge(now))
 		buffer = codec.AppendUint(codec.AppendBool(buffer, status.HasLog), max(0, now.Sub(p.startedAt)))
-		return codec.EndFields(codec.AppendBytesField(buffer, tagRevokingFailure, revokingFailure))
+		buffer = codec.AppendBytesField(buffer, tagRevokingFailure, revokingFailure)
+		return codec.EndFields(codec.AppendBoolField(buffer, tagPromptStatus, isPrompt))
 	}
 }

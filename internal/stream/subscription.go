@@ -53,6 +53,8 @@ type subscription struct {
 	arrivalAge, probedAge time.Duration
 	// delayedSince is the first of the reports of a queueing delay that have ended at delayedAt.
 	delayedSince, delayedAt clock.Time
+	// newestIndex is the highest of a watermark.
+	newestIndex freshness.CommitIndex
 	// nextFrom is where the next segment must start.
 	nextFrom        freshness.CommitIndex
 	upstreamLineage freshness.Lineage
@@ -67,6 +69,7 @@ type subscription struct {
 	receiverStatus atomic.Pointer[receiverStatus]
 	isThrottled    atomic.Bool
 	isConnected    atomic.Bool
+	isPrompt       atomic.Bool
 	// oldestDemand is the first that was sent since the previous one closed, or nil.
 	oldestDemand atomic.Pointer[freshness.Demand]
 	awaited      atomic.Pointer[awaitedPosition]
@@ -82,6 +85,8 @@ type receiverStatus struct {
 	watermark freshness.Watermark
 	// lastFrameAt also advances while the receiver waits for the applier.
 	lastFrameAt, busyUntil clock.Time
+	// hasSpool says that a reset is in progress, which another upstream would start again.
+	hasSpool bool
 }
 
 func (s *subscription) markBusy(duration time.Duration) {
@@ -90,7 +95,7 @@ func (s *subscription) markBusy(duration time.Duration) {
 	}
 	now := s.host.Clock.Now()
 	s.receiverStatus.Store(&receiverStatus{watermark: s.receiverStatus.Load().watermark, lastFrameAt: now,
-		busyUntil: now.Add(duration)})
+		busyUntil: now.Add(duration), hasSpool: s.spool != nil})
 }
 
 func (f *Follower) startSubscription(
@@ -347,6 +352,23 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 	if moment := &decoded.watermark.Moment; !frame.isVerified || !moment.IsAfter(s.clock.observedSince) {
 		*moment = moment.MarkUnverified()
 	}
+	s.recordAges(&frame, decoded.watermark.Moment.GetNominal(), now)
 	s.hasAge = s.hasAge || decoded.watermark.Moment != freshness.UnknownMoment
 	return decoded, decoded.segment.Validate()
+}
+
+// recordAges separates the upstream's own age from what the path adds. moment is that of the watermark of frame.
+func (s *subscription) recordAges(frame *update, moment freshness.Moment, now clock.Time) {
+	if moment == freshness.UnknownMoment {
+		return
+	}
+	if frame.watermarkIndex <= frame.segment.Through && moment > freshness.Moment(s.receivedMoment.Load()) {
+		s.receivedMoment.Store(uint64(moment))
+	}
+	// During a catch-up, an earlier watermark follows each frame.
+	if frame.watermarkIndex >= s.newestIndex {
+		s.newestIndex = frame.watermarkIndex
+		s.upstreamAge.Store(int64(frame.echo.Age))
+		s.isPrompt.Store((frame.isPrompt || frame.echo.Age <= maxRelayDelay) && moment.ComputeAge(now)-frame.echo.Age <= maxRelayDelay)
+	}
 }

@@ -112,6 +112,10 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 			state.watermark.Moment += freshness.Moment(age - s.pauses.DiscountPauses(age))
 		}
 		s.observeDemands(&state)
+		state.isPrompt = s.subscription.isPrompt.Load()
+		if age := freshness.Moment(s.receivedMoment.Load()).ComputeAge(state.reading); age != freshness.UnknownAge {
+			state.backlog = s.pauses.DiscountPauses(age) - time.Duration(s.upstreamAge.Load())
+		}
 		state.isIdle = s.subscription.selectPace(state.reading) == freshness.PaceIdle
 		if silence > stallTimeout {
 			// A host that has rebooted resets the connection only when it receives something.
@@ -132,7 +136,7 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 		} else {
 			state.hasSlowHandshake = !s.subscription.isConnected.Load() && silence > slowHandshakeDelay &&
 				state.now.Sub(s.leftHandshakeAt) > handshakeBackoff
-			isBusy = state.reading < received.busyUntil && !state.isThrottled && !state.hasSlowHandshake
+			isBusy = (state.reading < received.busyUntil || received.hasSpool) && !state.isThrottled && !state.hasSlowHandshake
 		}
 	}
 	state.position = s.getReceivedPosition()

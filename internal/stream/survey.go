@@ -45,6 +45,15 @@ type observation struct {
 	retryAt time.Time
 	// acceptableSince is the first of the consecutive replies that were good enough to return to the candidate.
 	acceptableSince time.Time
+	// lastPosition has been reported since positionSince. Both outlast discardStatus.
+	lastPosition  freshness.CommitIndex
+	positionSince time.Time
+}
+
+func (o *observation) setStatus(status Status, now time.Time) {
+	if o.Status = status; status.Position > 0 && status.Position != o.lastPosition {
+		o.lastPosition, o.positionSince = status.Position, now
+	}
 }
 
 func (o *observation) discardStatus() {
@@ -81,7 +90,8 @@ func (s *selector) recordStatus(o *observation, status Status, now time.Time) {
 		s.checkProbation(o, latency)
 	}
 	isOutage := o.replyCount > 0 && s.now.Sub(s.searchStartedAt) > s.budget && !slices.ContainsFunc(s.observations, s.isYoung)
-	o.Status, o.isPending, o.repliedAt = status, false, now
+	o.setStatus(status, now)
+	o.isPending, o.repliedAt = false, now
 	if o.wasYoung = o.HasLog && s.isYoung(o); o.wasYoung && isOutage && s.self.Role != topology.RoleGateway {
 		// The region's own upstreams are about to recover too, so only its gateways need to cross regions.
 		s.searchStartedAt, s.catchUpEndsAt = now, now.Add(s.getThreshold())

@@ -248,6 +248,7 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 		}}
 	frame.wallTime, frame.isLimited = s.watermark.WallTime, s.hasWaited
 	frame.isDelayed = s.GetQueueingDelay != nil && s.GetQueueingDelay() > leadMargin
+	frame.isPrompt = frame.echo.Age > maxRelayDelay && s.ApplyQueues.isPrompt()
 	frame.settings, frame.isVerified = s.watermark.Settings, s.watermark.Moment.IsVerified()
 	if s.Validity.isVoid(&s.watermark) {
 		frame.echo.Age = freshness.UnknownAge

@@ -28,7 +28,7 @@ func NewFollower(env *environment.Environment, pool *routing.Pool, options strea
 		Topology: env.Topology, InjectedLag: env.InjectedLag, GetTightestBudget: node.getTightestBudget,
 		RecordWait: env.WriteDelay.RecordWait, GetWriteDelay: env.WriteDelay.GetOwn,
 		GetBulkPause:    env.WriteDelay.GetOwnBulkPause,
-		CreateSpoolFile: node.createSpoolFile, ReportConflict: node.reportConflict,
+		CreateSpoolFile: node.createSpoolFile, ReportConflict: node.reportConflict, ApplyQueues: &env.ApplyQueues,
 	}
 	if options.Request.Dataset == stream.BaseDataset {
 		// A cache needs a replica of its own slots anyway, for its fills.

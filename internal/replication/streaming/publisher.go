@@ -13,7 +13,7 @@ import (
 // NewPublisher returns the Publisher of the node, and registers its metrics and wire.ServiceStream.
 func NewPublisher(env *environment.Environment, findFeed func(*stream.Request) (stream.Feed, error)) *stream.Publisher {
 	publisher := stream.NewPublisher(stream.PublisherOptions{
-		Name: env.Self.Name, Clock: env.Clock, Validity: &env.Validity, FindFeed: findFeed,
+		Name: env.Self.Name, Clock: env.Clock, Validity: &env.Validity, FindFeed: findFeed, ApplyQueues: &env.ApplyQueues,
 		GetQueueingDelay: env.WriteDelay.GetOwn, SetSubscriberDelay: env.WriteDelay.SetSubscribers,
 		HasLongLogs: env.Self.Role != topology.RoleView && env.Self.Role != topology.RoleCache,
 	})
