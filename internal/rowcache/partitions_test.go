@@ -331,3 +331,19 @@ func TestDeleteHistoryNeverHidesDelete(t *testing.T) {
 	}
 	require.LessOrEqual(t, len(history.recent)+len(history.earlier), 2*maxRecentDeleteCount)
 }
+
+func TestFailedLoadsOfPartitionBackOff(t *testing.T) {
+	d := newTestDataset(t, 1<<20)
+	var loadRounds []int
+	for round := range 20 * retryRoundCount {
+		for number := range 100 {
+			d.RecordMiss(fmt.Appendf(nil, "%s:%d", testPartition.Prefix, number), policyValue, true)
+			getEntry(d, fmt.Appendf(nil, "%s:%d", testPartition.Prefix, number))
+		}
+		for _, info := range d.PlanPartitions() {
+			d.BeginPartitionLoad(info).End()
+			loadRounds = append(loadRounds, round/retryRoundCount)
+		}
+	}
+	require.Equal(t, []int{0, 1, 3, 7, 15}, loadRounds)
+}

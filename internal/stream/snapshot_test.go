@@ -14,6 +14,8 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
@@ -106,5 +108,45 @@ func TestFullDiskRestartsSnapshotPastMemoryLimit(t *testing.T) {
 		writeCount.Store(math.MaxInt64)
 		time.Sleep(snapshotDuration + time.Second)
 		require.Less(t, r.computeAge(), 100*time.Millisecond)
+	})
+}
+
+// largeRowFeed has snapshots of one row of keyspace.MaxValueBytes.
+type largeRowFeed struct{ stream.Feed }
+
+func (f largeRowFeed) OpenSnapshot(change.Filter) (change.Snapshot, error) {
+	index := f.GetTracker().Load().Position
+	rows := change.Batch(nil).AppendSet(index, []byte("a:b"), make([]byte, keyspace.MaxValueBytes))
+	return &largeRowSnapshot{slowSnapshot: slowSnapshot{index: index}, rows: rows}, nil
+}
+
+type largeRowSnapshot struct {
+	slowSnapshot
+	rows change.Batch
+}
+
+func (s *largeRowSnapshot) ReadRows(int) (rows change.Batch, err error) {
+	if rows, s.rows = s.rows, nil; rows == nil {
+		return nil, io.EOF
+	}
+	return rows, nil
+}
+
+func TestLargeRowCrossesSlowLinkOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const transferSeconds = 40
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return largeRowFeed{feed} })
+		other, r := c.startRelay("other", c.source), c.newRelay("empty", 0)
+		other.publisher.FindFeed = func(*stream.Request) (stream.Feed, error) { return largeRowFeed{other}, nil }
+		link := testenv.NewSharedLink(keyspace.MaxValueBytes / transferSeconds)
+		link.LimitInput(r.env, c.source.env.Self, other.env.Self)
+		follower := c.newFollower(r, stream.ResetToSnapshot)
+		follower.ListCandidates = func() []stream.Candidate {
+			return stream.NewCandidates([]topology.Node{c.source.env.Self, other.env.Self})
+		}
+		testenv.Serve(t, r.env, follower.Run)
+		time.Sleep((transferSeconds + 5) * time.Second)
+		require.Less(t, r.computeAge(), 500*time.Millisecond)
+		require.InEpsilon(t, keyspace.MaxValueBytes, link.ByteCount.Load(), 0.1)
 	})
 }

@@ -101,10 +101,13 @@ func (f *fillCall) send() {
 
 // complete follows the outcome of every item.
 func (f *fillCall) complete() {
-	d := f.dataset
+	d, delay := f.dataset, f.measureDelay()
+	if delay > maxFillDelay && d.view == nil {
+		d.cache.partitionLoads.lateFillCount.Add(1)
+	}
 	d.store.Lock()
 	d.fills.removeCall(f)
-	d.adjustWarmingFills(f)
+	d.warmQueue.adjustLimit(delay)
 	f.completeLeases()
 	d.unlockAndSendCalls(true)
 	resumeReads(f.resumed)

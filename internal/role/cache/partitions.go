@@ -39,6 +39,8 @@ type partitionLoads struct {
 	pool *routing.Pool
 	// expectedBytes keeps the replies in flight below the unsent output that a sender allows one connection.
 	expectedBytes *semaphore.Weighted
+	// lateFillCount counts the fills above maxFillDelay.
+	lateFillCount atomic.Int64
 }
 
 func newPartitionLoads(env *environment.Environment) *partitionLoads {
@@ -190,6 +192,7 @@ func (d *dataset) fetchPartition(load *rowcache.PartitionLoad, sender *routing.P
 	if caller.Version < wire.PartitionReadVersion {
 		return fmt.Errorf("version=%d of the read service has no partitions", caller.Version)
 	}
+	caller.WrapLargeFrames(d.cache.partitionLoads.paceTransfer)
 	stopStallCheck := caller.CloseOnStall(transferTimeout)
 	payload, err := caller.Call(d.ctx, wire.MethodPartition, load.Request.AppendTo)
 	if stopStallCheck(); err != nil {

@@ -74,17 +74,12 @@ func (d *dataset) hasMaxWarmingFills() bool {
 	return d.fills.sentCount.Load()+d.fills.unsentCount.Load() >= maxWarmingFills+d.warmQueue.extraFillCount
 }
 
-// adjustWarmingFills follows each fill. The caller holds the store's lock.
-func (d *dataset) adjustWarmingFills(call *fillCall) {
-	queue := &d.warmQueue
-	if !queue.isOpen || len(call.options.Peers) == 0 {
-		return
-	}
-	delay := d.cache.env.Clock.Now().Sub(call.sentAt) - call.options.Peers[0].GetRoundTrip()
-	if delay > maxIdleReplicaDelay || call.batch.Items[0].State != lookup.StateAnswered {
-		queue.extraFillCount /= 2
-	} else if len(queue.reads) > 0 {
-		queue.extraFillCount++
+// adjustLimit takes the result of fillCall.measureDelay.
+func (q *warmQueue) adjustLimit(fillDelay time.Duration) {
+	if fillDelay > maxIdleReplicaDelay {
+		q.extraFillCount /= 2
+	} else if len(q.reads) > 0 {
+		q.extraFillCount++
 	}
 }
 

@@ -3,15 +3,12 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"net"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -27,50 +24,24 @@ import (
 )
 
 const (
-	linkBytesPerSecond, linkChunkBytes = 1_000_000, 4 << 10
-	limitedRegion                      = "r2"
-	linkCommitInterval                 = 20 * time.Millisecond
+	linkBytesPerSecond = 1_000_000
+	limitedRegion      = "r2"
+	linkCommitInterval = 20 * time.Millisecond
 )
 
 var limitedGateways = []string{"gateway-r2-0", "gateway-r2-1"}
-
-// limitedNetwork makes the input from remoteAddresses share link, with equal shares for its connections.
-type limitedNetwork struct {
-	wire.Network
-	link            *rate.Limiter
-	remoteAddresses []string
-}
-
-func (n limitedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := n.Network.Dial(ctx, address)
-	if err != nil || !slices.Contains(n.remoteAddresses, address) {
-		return socket, err
-	}
-	return limitedConn{Conn: socket, link: n.link}, nil
-}
-
-type limitedConn struct {
-	net.Conn
-	link *rate.Limiter
-}
-
-func (c limitedConn) Read(buffer []byte) (int, error) {
-	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), linkChunkBytes)])
-	time.Sleep(c.link.ReserveN(time.Now(), byteCount).Delay())
-	return byteCount, err
-}
 
 // linkCluster has the source, two gateways and a replica in r1. Behind a link of linkBytesPerSecond, limitedRegion has
 // a member, two gateways, three replicas and six caches.
 type linkCluster struct {
 	*cluster
-	link *rate.Limiter
+	link *testenv.SharedLink
 	// loadPercent is the share of the link that one copy of the changes takes.
 	loadPercent atomic.Int64
 }
 
 func startLinkCluster(t *testing.T, loadPercent int64) *linkCluster {
-	c := &linkCluster{cluster: &cluster{nodes: map[string]*testNode{}}, link: rate.NewLimiter(linkBytesPerSecond, linkChunkBytes)}
+	c := &linkCluster{cluster: &cluster{nodes: map[string]*testNode{}}, link: testenv.NewSharedLink(linkBytesPerSecond)}
 	c.Cluster = testenv.NewCluster(t)
 	c.loadPercent.Store(loadPercent)
 	roles := []topology.Role{topology.RoleSource, topology.RoleGateway, topology.RoleReplica, topology.RoleCache}
@@ -96,11 +67,7 @@ func startLinkCluster(t *testing.T, loadPercent int64) *linkCluster {
 func (c *linkCluster) startLinkNode(name string) *testNode {
 	env, runInjector := c.NewEnvironmentWithFaults(name)
 	if env.Self.Region == limitedRegion {
-		network := limitedNetwork{Network: env.Endpoint.Network, link: c.link}
-		for _, node := range c.Placement.SelectNodes(func(node *topology.Node) bool { return node.Region != limitedRegion }) {
-			network.remoteAddresses = append(network.remoteAddresses, node.NodeAddress)
-		}
-		env.Endpoint.Network = network
+		c.link.LimitInput(env, c.Placement.SelectNodes(func(node *topology.Node) bool { return node.Region != limitedRegion })...)
 	}
 	n := &testNode{env: env, recentLog: &recentLog{Tail: change.NewTail(0, maxLogBytes), tracker: freshness.NewTracker(0)}}
 	run, leader := func(ctx context.Context) error { return c.commitLoad(ctx, n) }, c.Placement.Nodes[0]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,7 @@ type inputState struct {
 	inputRefusal error
 	// partReceivedAt is when inputReader has last read from the socket, or nil. Any goroutine may load it.
 	partReceivedAt atomic.Pointer[time.Time]
+	wrapLargeFrame atomic.Pointer[func(io.Reader) io.Reader]
 }
 
 // AddWorkingSet makes each read of the socket prefetch the targets of objects. Only the reader may call it.

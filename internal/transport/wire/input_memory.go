@@ -43,6 +43,9 @@ func (c *Conn) readLargePayload(length int) ([]byte, error) {
 	if c.inputMemory.Budget != nil {
 		input, minGrowth = &YieldingReader{Reader: input}, unchargedPayloadBytes
 	}
+	if wrap := c.wrapLargeFrame.Load(); wrap != nil {
+		input = (*wrap)(input)
+	}
 	if !c.inputMemory.TryHoldBuffers(unchargedPayloadBytes) {
 		return nil, memory.ErrInputMemory
 	}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"io"
 	"math"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ func (c *Conn) MeasureFrameStall() time.Duration {
 	}
 	return math.MaxInt64
 }
+
+// WrapLargeFrames makes c read each later frame above readBufferBytes through a new result of wrap.
+func (c *Conn) WrapLargeFrames(wrap func(io.Reader) io.Reader) { c.wrapLargeFrame.Store(&wrap) }
 
 // CloseOnStall precedes ReadFrame, and closes c once no part of the frame has arrived for timeout. A frame that
 // makes progress may take any time. stop ends the check.

@@ -1,0 +1,72 @@
+package cache
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+)
+
+// readAbsentKeys starts keysPerMillisecond reads of new keys each millisecond, and waits for them.
+func (c *testCluster) readAbsentKeys(duration time.Duration, keysPerMillisecond int, maxLatency time.Duration) {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for id := range int(duration/time.Millisecond) * keysPerMillisecond {
+		if id%keysPerMillisecond == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		readers.Go(func() {
+			actual := c.readKey(0, fmt.Sprintf("price:{s%d}:%d", id%50, id), 0)
+			assert.Equal(c.T, freshness.StatusFresh, actual.status, actual.Reason)
+			assert.Less(c.T, actual.latency, maxLatency)
+		})
+	}
+}
+
+// openWarmQueue returns once limitFills runs. closeQueue waits for its end.
+func (c *testCluster) openWarmQueue() (closeQueue func()) {
+	ctx, cancel := context.WithCancel(c.T.Context())
+	var limiter sync.WaitGroup
+	limiter.Go(func() { c.getBaseDataset(0).limitFills(ctx) })
+	time.Sleep(releaseInterval)
+	return func() {
+		cancel()
+		limiter.Wait()
+	}
+}
+
+func TestIdleDistantReplicasTakeMoreFillsDuringWarmup(t *testing.T) {
+	runWithCluster(t, "", 1, func(_ *testing.T, c *testCluster) {
+		c.Network.SetLinks([]string{"dialer"}, func(_, _ string) simnet.Link { return simnet.Link{Delay: 15 * time.Millisecond} })
+		c.restartCache(0)
+		time.Sleep(2 * time.Second)
+		defer c.openWarmQueue()()
+		c.readAbsentKeys(2*time.Second, 3, 500*time.Millisecond)
+	})
+}
+
+func TestEndOfWarmupResumesEveryPostponedRead(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		const replyDelay = fillTimeout / 2
+		for _, replica := range c.replicas {
+			replica.replyDelay.Store(int64(replyDelay))
+		}
+		closeQueue := c.openWarmQueue()
+		var load sync.WaitGroup
+		load.Go(func() { c.readAbsentKeys(time.Second, 1, 2*replyDelay) })
+		time.Sleep(replyDelay / 2)
+		closedAt := time.Now()
+		closeQueue()
+		require.LessOrEqual(t, time.Since(closedAt), releaseInterval)
+		load.Wait()
+		require.Empty(t, c.getBaseDataset(0).warmQueue.reads)
+		require.Empty(t, c.getBaseDataset(0).warmQueue.readsByPrefix)
+	})
+}
