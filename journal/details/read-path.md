@@ -110,7 +110,7 @@ If that gives it all of them, its misses are not postponed.
 A cache also saves the names of its complete partitions, and up to 32 MiB of its keys by popularity, on a replica. It does so while they change, every 10 s, or every 50 s for
 each million entries. After a start, a gap or a change of its slots, it *warms up* from that list and from those of its region's caches, or else of another region's.
 The rows come from ordinary transfers and sorted fills, at most 64 MiB/s of those and for 30 s, so a list can never change an answer or its age.
-Partitions come first, from two replicas at once. Until they and the most popular keys are in, misses share one fill. The others wait for their partition
+Partitions come first, from two replicas at once. Until they and the most popular keys are in, misses share one fill, and one more for each fill that a replica answers within 5 ms. The others wait for their partition
 or their turn, at most until 500 ms before their deadline. Replies say so, and clients then send the cache no hedges.
 A fill that times out while others are answered is repeated, and not escalated.
 
@@ -136,6 +136,9 @@ to loose paths too, because a session that has just written needs a recent index
 A lagging subscriber asks the other candidates for their age, and resumes from one that is healthy or a quarter younger. It does not leave a local upstream that is
 catching up for another region, and waits one threshold for its region when an outage ends, unless it is a gateway. It leaves a silent source member for any that is as young, and at most once a minute a handshake that has taken 1 s. It returns to its preferred upstream after a delay that doubles from 150 ms to 5 s. If its stream has stopped, lacks bandwidth or is past the tightest budget, and no
 younger log reaches its position, it asks every candidate once more, and waits up to 500 ms for each. A cache or gateway then skips ahead, and a cache loses its entries. A replica or builder takes a snapshot instead.
+
+It takes a [relay](../region-crossings.md) of its region in place of another region. A relay adds at most 200 ms to the age, and its position has not stood for 750 ms (a gateway) or 1.5 s (any other).
+The bytes of a large frame count as frames for each of these timeouts.
 
 Below that threshold, a subscriber compares. After a demanded position was over 2 ms late, or while its upstream reports a queueing delay, it times the status of another node of that layer against
 the upstream, and moves once the other has led by 60 ms in all. A bypass stream that has waited for bandwidth moves to a current local replica at once. The former upstream is avoided for 5 s, or a minute for bandwidth,
