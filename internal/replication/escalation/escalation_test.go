@@ -284,3 +284,16 @@ func TestSmallReadGetsAllTokensOrNone(t *testing.T) {
 		require.Equal(t, 23*counts[23], c.countArrivals())
 	})
 }
+
+func TestRareLargeReadGetsTokensFromDistantMember(t *testing.T) {
+	runWithAndWithoutGateways(t, func(t *testing.T, gatewayCount int) {
+		const keyCount = 1000
+		c := startClusterWithGateways(t, 5000, 1, gatewayCount)
+		c.members[0].stop()
+		for range 3 {
+			time.Sleep(activeDuration + time.Second)
+			outcome := readKeys(c.clients[0], "price", keyCount)
+			require.Equal(t, keyCount, outcome.answeredCount, outcome.last.Reason)
+		}
+	})
+}

@@ -17,7 +17,7 @@ import (
 
 const (
 	readTimeout = 460 * time.Millisecond
-	// grantTimeout is how long a read that lacks tokens waits for a member to grant them.
+	// grantTimeout is how long a read that lacks tokens waits for a member to grant them, beyond the round trip to it.
 	grantTimeout = 25 * time.Millisecond
 	// A refused read of more than maxShortageKeyCount keys does not show that smaller ones would be refused.
 	maxShortageKeyCount = 256
@@ -36,8 +36,9 @@ type read struct {
 	isExclusive bool
 	// keyCounts has the number of keys in each class, once they count toward the demand for tokens.
 	keyCounts map[string]int
-	// grantDeadline ends the wait for tokens. It is zero before that starts.
-	grantDeadline time.Time
+	// grantDeadline ends the wait for tokens. It is zero before that starts. From fallbackAt on, the read also takes
+	// those of a member that lags.
+	grantDeadline, fallbackAt time.Time
 }
 
 type readKey struct {
@@ -66,6 +67,8 @@ func (c *Client) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []in
 		switch {
 		case joined != nil:
 			done = joined.done
+		case granted != nil && time.Now().Before(r.fallbackAt):
+			grantTimedOut = time.After(time.Until(r.fallbackAt))
 		case granted != nil:
 			grantTimedOut = time.After(time.Until(r.grantDeadline))
 		default:
@@ -174,7 +177,7 @@ func (c *Client) joinCall(r *read) (joined *call, granted <-chan struct{}, refus
 	usableLinks := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return !isUsableAge(l.estimateAge(now), r.maxAge) })
 	links := slices.DeleteFunc(slices.Clone(usableLinks), func(l *link) bool { return hasHealthyLink && l.isImpaired(now) })
 	// The prefetched tokens can all be those of members that lag, but are still within the budget.
-	if len(links) > 0 && !r.grantDeadline.IsZero() && !now.Before(r.grantDeadline) {
+	if len(links) > 0 && !r.grantDeadline.IsZero() && !now.Before(r.fallbackAt) {
 		links = slices.DeleteFunc(usableLinks, func(l *link) bool { return hasHealthyLink && !l.isResponsive(now) })
 	}
 	if len(links) == 0 {
@@ -186,7 +189,7 @@ func (c *Client) joinCall(r *read) (joined *call, granted <-chan struct{}, refus
 		if joined = c.selectCall(links, r, now); joined != nil {
 			return joined, nil, refusal{}
 		}
-		if links[0].needsTokens() && c.mayWaitForGrant(r, now) {
+		if links[0].needsTokens() && c.mayWaitForGrant(r, links[0].typicalRoundTrip, now) {
 			return nil, c.granted, refusal{}
 		}
 	}
@@ -222,7 +225,7 @@ func (c *Client) selectCall(links []*link, r *read, now time.Time) *call {
 }
 
 // mayWaitForGrant asks the members for r's tokens. Once r may not wait for them, it records the shortage.
-func (c *Client) mayWaitForGrant(r *read, now time.Time) bool {
+func (c *Client) mayWaitForGrant(r *read, roundTrip time.Duration, now time.Time) bool {
 	var shortClasses []string
 	isExhausted := false
 	for class, count := range r.keyCounts {
@@ -231,7 +234,7 @@ func (c *Client) mayWaitForGrant(r *read, now time.Time) bool {
 		}
 	}
 	if r.grantDeadline.IsZero() && !isExhausted {
-		r.grantDeadline = now.Add(grantTimeout)
+		r.grantDeadline, r.fallbackAt = now.Add(grantTimeout+min(roundTrip, maxRoundTrip)), now.Add(grantTimeout)
 		c.requestUpdate()
 	}
 	if now.Before(r.grantDeadline) {
