@@ -24,7 +24,7 @@ const (
 // measureDelay returns how much longer than a round trip to its first upstream the completed call has taken, and
 // fillTimeout if it has failed.
 func (f *fillCall) measureDelay() time.Duration {
-	if f.batch.Items[0].State != lookup.StateAnswered {
+	if len(f.options.Peers) == 0 || f.batch.Items[0].State != lookup.StateAnswered {
 		return fillTimeout
 	}
 	return f.dataset.cache.env.Clock.Now().Sub(f.sentAt) - f.options.Peers[0].GetRoundTrip()
