@@ -30,6 +30,7 @@ type clusterCommand struct {
 type clusterUpCommand struct {
 	Dir        string `required:"" help:"Directory for the data, the logs and cluster.json." placeholder:"D"`
 	Config     string `help:"Configuration file; it replaces the one that D has stored." placeholder:"FILE"`
+	Force      bool   `help:"Accept the effects of --config that a refusal has named."`
 	BasePort   int    `default:"7001" help:"First port; 0 finds free ones."`
 	Faults     bool   `help:"Allow 'freshpath fault'."`
 	Secure     bool   `help:"Require TLS and credentials, with the files in D/security. D then stays secured."`
@@ -58,7 +59,7 @@ func (c *clusterUpCommand) Run(ctx context.Context, access *accessFlags) error {
 	}
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Restore:   restore,
-		Directory: c.Dir, Shape: c.getShape(), BasePort: c.BasePort, ConfigFile: c.Config, IsManualInit: c.ManualInit,
+		Directory: c.Dir, Shape: c.getShape(), BasePort: c.BasePort, ConfigFile: c.Config, IsForced: c.Force, IsManualInit: c.ManualInit,
 		IsSecure: c.Secure, IdentityDirectory: access.IdentityDir, AllowsFaults: c.Faults, RoundTrips: c.RoundTrips, ReadyTimeout: c.ReadyTimeout,
 		NodeArguments: c.formatArguments(), NodeEnvironment: c.formatEnvironment(), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	})

@@ -6,8 +6,45 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 )
+
+func TestStartMovesATableOnlyWithForce(t *testing.T) {
+	t.Parallel()
+	const original, moved = "paths: {prices: {tables: [price], budget: 30s}, staff: {tables: [salary, shift], budget: 30s}}\n",
+		"paths: {prices: {tables: [price, salary], budget: 30s}, staff: {tables: [shift], budget: 30s}}\n"
+	cluster := startCluster(t, localcluster.Options{Shape: smallShape, ConfigFile: writeFile(t, original)})
+	cluster.Stop()
+	options := cluster.options
+	options.ConfigFile = writeFile(t, moved)
+	requireStartError(t, options, "--force")
+	options.IsForced = true
+	require.Equal(t, moved, startCluster(t, options).requireSuccess("config show --yaml"))
+}
+
+func TestRefusedConfigurationBlocksNoLaterStart(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Shape: smallShape, ConfigFile: writeConfig(t, "30s")})
+	cluster.requireSuccess("set price:a 1")
+	cluster.Stop()
+	options := cluster.options
+	options.ConfigFile = writeFile(t, "paths: {prices: {tables: [price], budget: 5s}}\n"+
+		"postgres: {tables: [{from: shop.prices, key: 'price:<sku>', columns: [cents]}]}\n")
+	requireStartError(t, options, "no postgres section")
+	options.ConfigFile = ""
+	startCluster(t, options).waitForValue("price:a", "1")
+}
+
+func requireStartError(t *testing.T, options localcluster.Options, expectedText string) {
+	t.Helper()
+	started, err := localcluster.Start(t.Context(), options)
+	if err == nil {
+		started.Stop()
+	}
+	require.ErrorContains(t, err, expectedText)
+}
 
 func TestClusterStartsWithAViewThatNeedsARepair(t *testing.T) {
 	const brandConfig = `

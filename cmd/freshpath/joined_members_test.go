@@ -140,11 +140,7 @@ func TestStartKeepsAChangeOfSilentJoinedMembers(t *testing.T) {
 // requireRefusedStart expects options to change a topology that has joinedNames.
 func requireRefusedStart(t *testing.T, options localcluster.Options, joinedNames ...string) {
 	t.Helper()
-	started, err := localcluster.Start(t.Context(), options)
-	if err == nil {
-		started.Stop()
-	}
-	require.ErrorContains(t, err, fmt.Sprintf("joined_nodes=%v", joinedNames))
+	requireStartError(t, options, fmt.Sprintf("joined_nodes=%v", joinedNames))
 }
 
 func TestChangedFlagsRevertNoChangeOfJoinedMembers(t *testing.T) {

@@ -48,7 +48,9 @@ type Options struct {
 	BasePort int
 	// ConfigFile replaces the configuration that a whole cluster has stored. With Host it counts only
 	// for a new cluster. If it is empty, a new cluster has the defaults.
-	ConfigFile   string
+	ConfigFile string
+	// IsForced is settings.Change.IsForced for ConfigFile.
+	IsForced     bool
 	AllowsFaults bool
 	// Restore, if set, fills a whole cluster from a backup before it counts as ready.
 	Restore *Restore

@@ -125,7 +125,7 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map) err
 		return err
 	}
 	if d.isReused = previous != nil; d.isReused && options.ConfigFile == "" {
-		if d.config, err = config.LoadStored(d.getPrivatePath(configFileName)); err != nil {
+		if d.config, err = d.loadSavedConfig(previous); err != nil {
 			return err
 		}
 	}
@@ -269,9 +269,30 @@ func reducePlan(plan, placement *topology.Map) (*topology.Map, error) {
 	return reduced, nil
 }
 
-// readSavedTopology returns the cluster's latest topology in the data directories of plan, or nil. The nodes that
-// placement lists decide the cluster ID, because a removed one can keep that of an earlier cluster.
+// readSavedTopology returns the cluster's latest topology in the data directories of plan, or nil.
 func (d *clusterDirectory) readSavedTopology(plan, placement *topology.Map) (saved *topology.Map) {
+	for _, document := range d.readSavedDocuments(plan, placement) {
+		if saved == nil || document.Topology.Version > saved.Version {
+			saved = document.Topology
+		}
+	}
+	return saved
+}
+
+// loadSavedConfig returns the latest configuration that the cluster has stored. The supervisor's own copy counts only
+// without one, because it can be from a start that was refused.
+func (d *clusterDirectory) loadSavedConfig(plan *topology.Map) (*config.Config, error) {
+	placement, _ := config.LoadTopology(d.getPrivatePath(topologyFileName))
+	documents := d.readSavedDocuments(plan, cmp.Or(placement, plan))
+	if len(documents) == 0 {
+		return config.LoadStored(d.getPrivatePath(configFileName))
+	}
+	return slices.MaxFunc(documents, func(a, b *settings.Document) int { return cmp.Compare(a.ConfigVersion, b.ConfigVersion) }).ParseConfig()
+}
+
+// readSavedDocuments returns the cluster's settings in the data directories of plan. The nodes that placement lists
+// decide the cluster ID, because a removed one can keep that of an earlier cluster.
+func (d *clusterDirectory) readSavedDocuments(plan, placement *topology.Map) (documents []*settings.Document) {
 	var clusterID string
 	listed, _ := reducePlan(plan, placement)
 	listed = cmp.Or(listed, plan)
@@ -282,11 +303,11 @@ func (d *clusterDirectory) readSavedTopology(plan, placement *topology.Map) (sav
 			continue
 		}
 		// A node reports its own unreadable file when it starts.
-		if document, _ := settings.ReadFile(vfs.Default, path); document != nil && (saved == nil || document.Topology.Version > saved.Version) {
-			saved = document.Topology
+		if document, _ := settings.ReadFile(vfs.Default, path); document != nil {
+			documents = append(documents, document)
 		}
 	}
-	return saved
+	return documents
 }
 
 // mergeTopologies keeps the splits, drains, removals and joins of stored, and applies what the flags have changed.

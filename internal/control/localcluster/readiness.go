@@ -199,7 +199,7 @@ func (c *Cluster) checkSettings(ctx context.Context) error {
 	if c.directory.isReused {
 		change := settings.Change{IsForced: true}
 		if c.options.ConfigFile != "" {
-			change.ConfigText, change.ConfigFileName = &c.directory.config.Text, c.options.ConfigFile
+			change = settings.Change{ConfigText: &c.directory.config.Text, ConfigFileName: c.options.ConfigFile, IsForced: c.options.IsForced}
 		}
 		ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 		defer cancel()
