@@ -11,6 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
@@ -18,8 +19,9 @@ import (
 )
 
 const (
-	// localCacheDelay outlasts the lease of a Go client's local cache, on a clock that a time daemon slews by 10%.
-	localCacheDelay = discovery.LocalCacheLease * 11 / 10
+	// leaseDelay outlasts the leases of watches, HTTP caches and a Go client's local cache, on a clock that a time daemon
+	// slews by 10%.
+	leaseDelay = max(freshness.LimitsLease, discovery.LocalCacheLease) * 11 / 10
 	// minConfirmationTimeout is how long a change with a shorter fence delay still waits for confirmations, so that a
 	// busy node is not reported as fenced.
 	minConfirmationTimeout = 10 * time.Second
@@ -65,7 +67,7 @@ func (f *Fleet) waitUntilInForce(ctx context.Context, change *settings.Change) e
 			formatNames(suspendedNodes))
 	}
 	// An interrupted run can have stored the change, so the previous Document does not show what clients hold.
-	if change.ConfigText != nil && !watch.Sleep(ctx, localCacheDelay) {
+	if change.ConfigText != nil && !watch.Sleep(ctx, leaseDelay) {
 		return context.Cause(ctx)
 	}
 	for mayWaitForFence && len(pendingNodes)+len(silentNodes) > 0 && oldLimits.computeRemainder() > 0 {

@@ -170,7 +170,7 @@ func TestReadParameters(t *testing.T) {
 func TestDegradedReadIsLabeled(t *testing.T) {
 	f := newFixture(t)
 	f.cache.SetRows("price:a", "1", "stock:a", "2")
-	require.Regexp(t, `^max-age=0, s-maxage=2\d, must-revalidate, stale-while-revalidate=0, stale-if-error=0$`, f.requireStatus(200, "GET /v1/keys/stock:a", "").Get("Cache-Control"))
+	require.Regexp(t, `^max-age=0, s-maxage=3, must-revalidate, stale-while-revalidate=0, stale-if-error=0$`, f.requireStatus(200, "GET /v1/keys/stock:a", "").Get("Cache-Control"))
 	f.cache.SetBehavior(fakecache.Behavior{Age: 28 * time.Second})
 	require.Equal(t, "no-store", f.requireStatus(200, "GET /v1/keys/stock:a", "", "If-None-Match", f.formatEntityTag(2)).Get("Cache-Control"))
 	f.cache.SetBehavior(fakecache.Behavior{Age: time.Minute})

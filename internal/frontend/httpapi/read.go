@@ -167,7 +167,7 @@ func (c *connection) addMetadata(answer *lookup.Answer, label *service.Label) {
 // the watermark, because nginx ignores Age. It omits the delivery reserve, which covers the hop to the
 // cache and from it, and one second, because caches compare whole seconds.
 func computeCacheSeconds(limits freshness.Limits, age, reserve time.Duration) int64 {
-	lifetime := limits.ComputeTTL(freshness.StatusFresh, age) - limits.ComputeReserve(reserve)
+	lifetime := limits.ApplyLease(age).ComputeTTL(freshness.StatusFresh, age) - limits.ComputeReserve(reserve)
 	return int64(lifetime.Seconds()*(1-freshness.MaxDrift)) - 1
 }
 

@@ -1,9 +1,12 @@
 package service
 
 import (
+	"context"
 	"errors"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
 	"github.com/betterfield/freshpath/internal/security"
 )
@@ -27,5 +30,25 @@ func (s *Service) OpenWatch(principal *security.Principal, request rowwatch.Requ
 	if errors.Is(err, rowwatch.ErrLimit) {
 		return nil, &Failure{Code: CodeUnavailable, Message: err.Error()}
 	}
-	return opened, err
+	// A replica in a client has a shorter lease of its own, and labels reads with the whole budget.
+	if err != nil || request.IsMerged {
+		return opened, err
+	}
+	return leasedWatch{opened, s.Env.Clock}, nil
+}
+
+// leasedWatch applies freshness.LimitsLease to each watermark, so a watcher that is cut off cannot keep an old budget.
+type leasedWatch struct {
+	rowwatch.Watch
+	clock clock.Clock
+}
+
+func (w leasedWatch) ReadUpdate(ctx context.Context, interval time.Duration) (rowwatch.Update, error) {
+	update, err := w.Watch.ReadUpdate(ctx, interval)
+	now := w.clock.Now()
+	for i := range update.Steps {
+		watermark := &update.Steps[i].Watermark
+		watermark.Limits = watermark.Limits.ApplyLease(watermark.Moment.ComputeAge(now))
+	}
+	return update, err
 }
