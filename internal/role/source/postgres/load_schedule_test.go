@@ -370,3 +370,16 @@ func (c *runningConnector) pauseSender() (resume func()) {
 	stopProcess(c.f.t, processID)
 	return func() { require.NoError(c.f.t, syscall.Kill(processID, syscall.SIGCONT)) }
 }
+
+// A new cluster has its settings before it has a version.
+func TestFirstClusterVersionReloadsNothing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, wholeRowMapping)
+	f.clusterVersion = version.Initial
+	c := f.startConnector("a").waitUntilFresh()
+	f.applyConfig(f.cfg)
+	c.waitUntilFresh()
+	require.NoError(t, c.env.Endpoint.ClusterVersion.Activate("the test", version.Supported.Max))
+	c.waitUntil("the extended record", func() bool { return c.tables.Load()["price"].Mapping != "" })
+	require.Zero(t, c.countReloads())
+}

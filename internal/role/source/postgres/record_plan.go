@@ -102,7 +102,8 @@ func (r *reconciler) amendRecord(
 	amended.Mapping, amended.DefaultLeaves, amended.Suspension =
 		inspected.Mapping, inspected.DefaultLeaves, inspected.Suspension
 	if amended.TakesNewColumns {
-		amended.AttributeCount = inspected.AttributeCount
+		// The count is zero, and so unknown, while the cluster has settings and no version.
+		amended.AttributeCount = cmp.Or(inspected.AttributeCount, previous.AttributeCount)
 	}
 	before, after := previous.Shape, inspected.Shape
 	for oid := range after.Leaves {
@@ -129,7 +130,7 @@ func (r *reconciler) amendRecord(
 	}
 	cause = before.FindReloadCause(after)
 	if after == inspected.Shape && previous.TakesNewColumns && inspected.TakesNewColumns &&
-		previous.AttributeCount != inspected.AttributeCount {
+		previous.AttributeCount != 0 && previous.AttributeCount != inspected.AttributeCount {
 		// A row can have the value of that column, which a later column with its name would inherit.
 		cause = cmp.Or(cause, "a column of table "+after.From+" was added and dropped again")
 	}
