@@ -19,7 +19,8 @@ const pipeCapacityBytes = 256 << 10
 
 // segment is the next byteCount bytes of a pipe's buffer. An empty one ends the stream.
 type segment struct {
-	byteCount      int
+	byteCount int
+	// sentAt is when it leaves the hosts' queues, and zero while it waits for a retransmission.
 	sentAt         time.Time
 	jitterFraction float64
 	// arrivedAt is set if the segment arrived before the latest change of its link.
@@ -39,6 +40,7 @@ func (s *segment) computeArrivalTime(link *Link) time.Time {
 type pipe struct {
 	sender, receiver *Host
 	link             *atomic.Pointer[Link]
+	queues           [2]*packetQueue
 
 	mutex   sync.Mutex
 	changed *sync.Cond
@@ -51,10 +53,14 @@ type pipe struct {
 	isReaderClosed, isWriterClosed, isReset bool
 	readerClosedAt, lastArrivedAt           time.Time
 	readDeadline, writeDeadline             time.Time
+	// unsentCount is the number of the last segments that wait for a retransmission, after retransmissionDelay.
+	unsentCount         int
+	retransmissionDelay time.Duration
 }
 
 func newPipe(sender, receiver *Host) *pipe {
 	p := &pipe{sender: sender, receiver: receiver, link: sender.network.getLink(sender.name, receiver.name)}
+	p.queues = sender.network.getQueues(sender, receiver)
 	p.changed = sync.NewCond(&p.mutex)
 	return p
 }
@@ -81,16 +87,35 @@ func hasExpired(deadline time.Time) bool { return !deadline.IsZero() && !time.No
 
 // addSegment wakes the reader when the segment is due.
 func (p *pipe) addSegment(byteCount int) {
-	p.segments = append(p.segments, segment{byteCount: byteCount, sentAt: time.Now(), jitterFraction: rand.Float64()})
+	p.segments = append(p.segments, segment{byteCount: byteCount, jitterFraction: rand.Float64()})
+	if p.unsentCount++; p.unsentCount == 1 {
+		p.transmitSegments()
+	}
 	if len(p.segments) == 1 && p.checkArrival() {
 		p.changed.Broadcast()
+	}
+}
+
+// transmitSegments sends the unsent segments, until a queue drops one. The lock is held.
+func (p *pipe) transmitSegments() {
+	for ; p.unsentCount > 0; p.unsentCount-- {
+		next := &p.segments[len(p.segments)-p.unsentCount]
+		delay, isDropped := enqueuePackets(p.queues, packetsPerSegment*float64(1+next.byteCount/maxPacketBytes))
+		if isDropped {
+			p.retransmissionDelay = max(2*p.retransmissionDelay, minRetransmissionDelay)
+			if !p.isReaderClosed {
+				time.AfterFunc(p.retransmissionDelay, func() { p.update(p.transmitSegments) })
+			}
+			return
+		}
+		next.sentAt, p.retransmissionDelay = time.Now().Add(delay), 0
 	}
 }
 
 // checkArrival reports whether the first segment has arrived. If only its delay is left, it sets the timer.
 func (p *pipe) checkArrival() bool {
 	link := p.link.Load()
-	if len(p.segments) == 0 || link.IsCut || p.sender.isPoweredOff.Load() || p.segments[0].byteCount == 0 && p.sender.isPaused.Load() {
+	if len(p.segments) == p.unsentCount || link.IsCut || p.sender.isPoweredOff.Load() || p.segments[0].byteCount == 0 && p.sender.isPaused.Load() {
 		return false
 	}
 	remaining := time.Until(p.segments[0].computeArrivalTime(link))
@@ -108,7 +133,7 @@ func (p *pipe) checkArrival() bool {
 // recordArrivals precedes a change of the link.
 func (p *pipe) recordArrivals() {
 	link := p.link.Load()
-	for i := range p.segments {
+	for i := range len(p.segments) - p.unsentCount {
 		if s := &p.segments[i]; s.arrivedAt.IsZero() && !link.IsCut && hasExpired(s.computeArrivalTime(link)) {
 			s.arrivedAt = s.computeArrivalTime(link)
 		}

@@ -94,6 +94,9 @@ func (h *Host) Listen(_ context.Context, listenAddress string) (net.Listener, er
 // Dial implements wire.Network. It takes one round trip, and hangs while the peer is unreachable.
 func (h *Host) Dial(ctx context.Context, remoteAddress string) (net.Conn, error) {
 	n := h.network
+	if !h.exchangeSYN(ctx, remoteAddress) {
+		return nil, ctx.Err()
+	}
 	for startedAt := time.Now(); ctx.Err() == nil; {
 		n.mutex.Lock()
 		roundTrip, isReachable := h.findRoute(remoteAddress)

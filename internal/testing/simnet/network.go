@@ -1,6 +1,6 @@
 // Package simnet is an in-memory wire.Network for tests. Its connections are buffered like TCP's and
 // block only on condition variables and timers, so they work on the virtual time of a testing/synctest
-// bubble. A Host is one process on the Network, and can be delayed, cut off, paused, killed or powered off.
+// bubble. A Host is one process on the Network, and can be delayed, limited, cut off, paused, killed or powered off.
 package simnet
 
 import (
@@ -22,6 +22,13 @@ type Link struct {
 	changedAt time.Time
 }
 
+// packetQueue is the tail-drop queue of one host.
+type packetQueue struct {
+	mutex  sync.Mutex
+	limit  PacketLimit
+	idleAt time.Time
+}
+
 // Network connects dialers to the listeners of the same Network. Any string is an address.
 type Network struct {
 	defaultHost *Host
@@ -31,6 +38,7 @@ type Network struct {
 	// owners are the hosts that last listened on each address.
 	owners map[string]*Host
 	links  map[[2]string]*atomic.Pointer[Link]
+	queues map[string]*packetQueue
 	conns  []*conn
 	// changed is closed and replaced after each change of a link or a host.
 	changed chan struct{}
@@ -40,7 +48,7 @@ type Network struct {
 func New() *Network {
 	n := &Network{
 		listeners: map[string]*listener{}, owners: map[string]*Host{}, links: map[[2]string]*atomic.Pointer[Link]{},
-		changed: make(chan struct{}),
+		queues: map[string]*packetQueue{}, changed: make(chan struct{}),
 	}
 	n.defaultHost = n.NewHost("dialer")
 	return n
