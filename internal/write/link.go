@@ -36,16 +36,33 @@ type link struct {
 	// busySince is when unansweredCount rose from zero.
 	busySince       clock.Time
 	unansweredCount int
-	isPinging       bool
-	roundTrip       time.Duration
+	// answerLatency is the round trip to the leader at answeredAt.
+	answeredAt    clock.Time
+	answerLatency time.Duration
+	isPinging     bool
+	roundTrip     time.Duration
 	// maxProbeDelay bounds how long before probeReceivedAt the peer read probe.
 	maxProbeDelay time.Duration
+	congestion    congestionLimit
 	// probeWallTime is the replyHeader.wallTime of probe.
 	probeWallTime int64
 }
 
-// sendAttempts sends one frame. It closes a connection that cannot take it.
+// sendAttempts divides a long list into frames. The receiver answers no attempt before its whole frame has arrived.
 func (l *link) sendAttempts(attempts []attempt, now clock.Time) {
+	start, frameCost := 0, 0
+	for i := range attempts {
+		if frameCost >= maxFrameCost {
+			l.sendFrame(attempts[start:i], now)
+			start, frameCost = i, 0
+		}
+		frameCost += attempts[i].cost
+	}
+	l.sendFrame(attempts[start:], now)
+}
+
+// sendFrame closes a connection that cannot take the frame.
+func (l *link) sendFrame(attempts []attempt, now clock.Time) {
 	if l.unansweredCount == 0 {
 		l.busySince = now
 	}
@@ -55,25 +72,26 @@ func (l *link) sendAttempts(attempts []attempt, now clock.Time) {
 		}
 	}
 	l.sentAt = max(l.sentAt+1, now)
-	backlogBytes := l.conn.GetBacklogBytes()
+	backlogBytes, frameBytes := l.conn.GetBacklogBytes(), 0
 	if err := l.conn.SendInline(kindAttempts, func(buffer []byte) []byte {
 		buffer = appendAttemptsHeader(buffer, l.sentAt, l.probe)
 		for _, next := range attempts {
-			if now >= next.deadline || backlogBytes >= maxBacklogBytes {
+			if now >= next.deadline || backlogBytes+frameBytes >= maxBacklogBytes || !next.isConfirmation && !l.congestion.admitsAttempt(frameBytes) {
 				next.cancel()
 			}
-			backlogBytes += len(next.Requests)
+			frameBytes += len(next.Requests)
 			buffer = next.appendTo(buffer, l.probeReceivedAt)
 		}
 		return buffer
 	}); err != nil {
 		l.conn.CloseWithCause(err)
 	}
+	l.congestion.recordFrame(l.sentAt, frameBytes)
 }
 
 func (l *link) sendPing(now clock.Time) {
 	if !l.isPinging {
-		l.sendAttempts(nil, now)
+		l.sendFrame(nil, now)
 		l.isPinging, l.pingSentAt = true, l.sentAt
 	}
 }
@@ -92,12 +110,20 @@ func (l *link) isStalled(now clock.Time) bool {
 	return l.isPinging && now.Sub(max(l.pingSentAt, l.receivedAt)) >= l.roundTrip+stallMargin
 }
 
+func (l *link) computeResendCost() int {
+	return answersPerResend * max(0, l.unansweredCount-freeResendCount)
+}
+
 func (l *link) recordFrame(header *replyHeader, replyCount int, now clock.Time) {
 	if l.unansweredCount -= replyCount; l.unansweredCount < 0 || header.epoch != l.status.epoch {
 		l.unansweredCount = 0
 	}
 	l.status, l.receivedAt, l.roundTrip = header.status, now, max(0, now.Sub(header.echo)-header.held)
 	l.isPinging = l.isPinging && header.echo < l.pingSentAt
+	l.congestion.recordEcho(header.echo, l.roundTrip)
+	if replyCount > 0 {
+		l.answeredAt, l.answerLatency = now, l.status.roundTrip+l.roundTrip
+	}
 	// A probe that was delayed would shorten every timeout by its delay, so the previous one stays. A delay
 	// above the round trip is impossible: the peer's clock has stood still, and the previous probe is void.
 	if delay := subtractDrift(now.Sub(l.probeReceivedAt)) - header.probe.Sub(l.probe); l.probe == 0 || delay <= 0 || delay > l.roundTrip {

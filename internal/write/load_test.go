@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
 
 // The fake database serves 1,000 rows/s in FIFO order and charges a resend as much as a first attempt.
@@ -185,4 +186,23 @@ func TestSlowLogIsNoOverload(t *testing.T) {
 		database.logDelay.Store(int64(400 * time.Millisecond))
 		c.offerLoad(2400, 25, 3*time.Second).requireAllCommitted(t, 800*time.Millisecond)
 	})
+}
+
+func TestSaturatedLinkKeepsGoodputAndRecovers(t *testing.T) {
+	for _, maxQueueDelay := range []time.Duration{200 * time.Millisecond, 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			// A transaction and its reply take about 12 packets, with their acknowledgements.
+			const capacity, rowCount, spikeSeconds = 400, 110, 10
+			c := startFleet(t, &fakeDatabase{latency: 60 * time.Millisecond}, 2, 2, nil)
+			c.network.SetPacketLimit("source", simnet.PacketLimit{PacketsPerSecond: 12 * capacity, MaxQueueDelay: maxQueueDelay})
+			c.offerLoad(capacity/2, rowCount, time.Second).requireAllCommitted(t, 100*time.Millisecond)
+			spike := c.offerLoad(3*capacity, rowCount, spikeSeconds*time.Second)
+			c.offerLoad(capacity/2, rowCount, 4*time.Second)
+			c.offerLoad(capacity/2, rowCount, 2*time.Second).requireAllCommitted(t, 200*time.Millisecond)
+			resendCount := testutil.ToFloat64(c.forwarders[0].resendCount) + testutil.ToFloat64(c.forwarders[1].resendCount)
+			t.Logf("queue=%v outcomes=%v resend_count=%v", maxQueueDelay, spike.outcomeCounts, resendCount)
+			require.Greater(t, spike.outcomeCounts[commit.OutcomeCommitted], capacity*spikeSeconds*8/10)
+			require.Less(t, resendCount, capacity*spikeSeconds/4.0)
+		})
+	}
 }

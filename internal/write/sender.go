@@ -29,6 +29,7 @@ const (
 func (f *Forwarder) runStep() {
 	f.mutex.Lock()
 	now := f.env.Clock.Now()
+	f.unansweredCost = f.lanes[laneInteractive].sentCost + f.lanes[laneBulk].sentCost
 	if f.beginStep(now, len(f.lanes[laneInteractive].batches)+len(f.lanes[laneBulk].batches) > 0) {
 		f.needsResend, f.nextSendAt = true, now
 	}
@@ -90,7 +91,7 @@ func (f *Forwarder) describeTimeout(batch *pendingBatch) commit.Result {
 	}
 }
 
-// sendBatches sends at most one frame.
+// sendBatches sends at most maxFrameCost of each lane, besides the attempts that it sends again.
 func (f *Forwarder) sendBatches(now clock.Time) {
 	if now < f.nextSendAt {
 		if f.needsResend || f.hasQueued() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/members"
@@ -23,6 +24,11 @@ const (
 	// A working route is left when it is latencyMargin slower than another, and minRouteDuration old.
 	latencyMargin    = 100 * time.Millisecond
 	minRouteDuration = 500 * time.Millisecond
+	// answersPerResend answers pay for each attempt that a change of route sends again, beyond the first freeResendCount.
+	answersPerResend = 10
+	freeResendCount  = 16
+	// A route that answers is kept while the unanswered attempts cost over maxResendCost, which may explain its latency.
+	maxResendCost = maxFrameCost
 	// minFreezeDuration is well above the errors of the clocks' readings.
 	minFreezeDuration = 10 * time.Millisecond
 )
@@ -52,6 +58,10 @@ type uplink struct {
 	route                          route
 	selectedAt, stepAt, nextSendAt clock.Time
 	pauses                         watch.PauseDetector
+	// resendCredit is the number of answers since a working route was last left, less the cost of that change.
+	resendCredit int
+	// unansweredCost is that of a Forwarder's attempts. A Relay has one link to the leader of a term.
+	unansweredCost int
 }
 
 func newUplink(env *environment.Environment, onReply func(*attemptReply)) *uplink {
@@ -104,7 +114,9 @@ func (u *uplink) runLink(node topology.Node, conn *wire.Conn) {
 			u.scheduleStep(now, now)
 		}
 		u.detectFreeze(l, &header, now)
-		l.recordFrame(&header, countAnswers(replies), now)
+		answerCount := countAnswers(replies)
+		l.recordFrame(&header, answerCount, now)
+		u.resendCredit += answerCount
 		u.mutex.Unlock()
 		for i := range replies {
 			u.onReply(&replies[i])
@@ -186,13 +198,26 @@ func (u *uplink) selectLink(term uint64, now clock.Time) *link {
 		return l.status.term == term && (excess <= latencyMargin/2 || l == current && excess <= latencyMargin)
 	})]
 	switch {
-	case current == nil || candidate == current:
-	case now.Sub(u.selectedAt) < minRouteDuration && current.unansweredCount > 0:
+	case current == nil || candidate == current || current.unansweredCount == 0:
+	case now.Sub(u.selectedAt) < minRouteDuration || !u.admitsResend(current, candidate, now):
 		return current
-	case now.Sub(candidate.receivedAt) > busyPingDelay && current.unansweredCount > 0:
+	case now.Sub(candidate.receivedAt) > busyPingDelay:
 		// If the leader is what is slow, the candidate's next status shows it.
 		candidate.sendPing(now)
 		return current
+	default:
+		u.resendCredit = -current.computeResendCost()
 	}
 	return candidate
+}
+
+// admitsResend reports whether the unanswered attempts of current may be sent again. They can still be on their way:
+// an idle link through the same bottleneck seems faster only because the backlog is not in its socket.
+func (u *uplink) admitsResend(current, candidate *link, now clock.Time) bool {
+	silence := now.Sub(max(current.busySince, current.answeredAt))
+	// A route that answers can take that long to retransmit a packet.
+	if silence < 2*max(current.answerLatency, candidate.computeLatency(now))+latencyMargin {
+		return u.resendCredit >= current.computeResendCost() && u.unansweredCost <= maxResendCost
+	}
+	return u.resendCredit >= 0 || silence >= commit.MaxOrderingDelay
 }
