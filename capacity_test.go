@@ -48,6 +48,7 @@ var clientCountFlag = flag.Int("clients", 500, "clients of TestTwiceTheCapacityK
 // modelCache is a cache with one core, on which its connections take turns.
 type modelCache struct {
 	env        *environment.Environment
+	server     *wire.Server
 	ownedSlots keyspace.SlotRange
 	stop       func()
 	// core is a lock that is held from a read of a socket until the next.
@@ -101,13 +102,12 @@ func (c *modelCache) startServer(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	listener, err := c.env.Endpoint.Network.Listen(ctx, c.env.Self.RESPAddress)
 	require.NoError(t, err)
-	server := clientapi.NewServer(service.New(c.env, c, nil))
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		wire.AcceptConnections(ctx, listener, descriptors.NewConnectionLimit(10_000), func(ctx context.Context, accepted net.Conn) {
 			socket := &modelSocket{Conn: accepted, ArrivalTimer: accepted.(wire.ArrivalTimer), core: c.core, stopped: ctx.Done()}
 			defer socket.releaseCore()
-			server.ServeSocket(ctx, socket)
+			c.server.ServeSocket(ctx, socket)
 		})
 	})
 	c.stop = cancel
@@ -143,7 +143,8 @@ func (s *modelSocket) Read(data []byte) (int, error) {
 }
 
 type modelFleet struct {
-	t *testing.T
+	t       *testing.T
+	network *simnet.Network
 	// caches and clients are those of the first of regions.
 	modelRegion
 	regions []modelRegion
@@ -181,6 +182,7 @@ func runWithRegions(t *testing.T, shape modelShape, configuration *config.Config
 		network.SetLinks(slices.Collect(maps.Keys(regionIndexes)), func(from, to string) simnet.Link {
 			return simnet.Link{Delay: (time.Duration(regionIndexes[from]-regionIndexes[to]) * regionDistance / 2).Abs()}
 		})
+		f.network = network
 		f.regions = make([]modelRegion, shape.regionCount)
 		for regionIndex := range f.regions {
 			region, name := &f.regions[regionIndex], fmt.Sprint("r", regionIndex)
@@ -189,6 +191,7 @@ func runWithRegions(t *testing.T, shape modelShape, configuration *config.Config
 				c.core, c.lookupLock = make(chan struct{}, 1), make(chan struct{}, 1)
 				owner := assignment.Caches[0].Name
 				c.env = testenv.New(t, network.NewHost(owner), placement, owner, configuration)
+				c.server = clientapi.NewServer(service.New(c.env, c, nil))
 				c.startServer(t)
 				region.caches = append(region.caches, c)
 			}

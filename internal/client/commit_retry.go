@@ -91,11 +91,12 @@ func (c *Committer) sendCommit(
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline))
 	}
-	c.router.Pool.RetryBudget.RecordRequest()
 	retrier := commitRetrier{
 		committer: c, deadline: now.Add(timeout), lastExpiresAt: now,
 		request: request, peers: c.selectCommitRoute(request).readOptions.Peers, startedAt: time.Now(), hedgeDelay: hedgeDelay,
 	}
+	c.router.Pool.RetryBudget.RecordRequest()
+	defer func() { c.router.Pool.RetryBudget.RecordEnd(retrier.hasReply) }()
 	peer := retrier.selectPeer()
 	caller := peer.FindCaller()
 	if caller == nil || c.needsClockQuery(peer, request, now) || peer.IsSilent() || ctx.Err() != nil {
@@ -119,6 +120,7 @@ func (c *Committer) sendCommit(
 		}
 		if reply.cause == nil || reply.result.Code.IsFinal() && reply.result.Outcome != commit.OutcomeUnknown {
 			c.idleAttempts.Put(first)
+			retrier.hasReply = true
 			return reply.result, reply.cause
 		}
 		if errors.Is(reply.cause, wire.ErrOverdue) {
@@ -150,6 +152,9 @@ type commitRetrier struct {
 	lastExpiresAt     clock.Time
 	// needsBudget says that a working cache has answered the latest attempt.
 	needsBudget bool
+	// hasReply says that a cache has answered any attempt, and chargedPeer has the latest one that the budget has admitted.
+	hasReply    bool
+	chargedPeer *routing.Peer
 	// isClosed says that no further attempt may start.
 	isClosed bool
 	// refusalDuration is the longest that an attempt took to end without having written anything.
@@ -167,7 +172,7 @@ func (r *commitRetrier) run(ctx context.Context, firstPeer *routing.Peer, firstC
 	options := &r.committer.router.options
 	ctx, cancel := context.WithDeadline(ctx, r.startedAt.Add(r.committer.timeout))
 	defer cancel()
-	r.replies = make(chan peerReply, len(r.peers))
+	r.replies = make(chan peerReply, len(r.peers)+maxLiveAttempts)
 	timer := time.NewTimer(options.HedgeDelay)
 	defer timer.Stop()
 	if firstPeer == nil {
@@ -220,26 +225,38 @@ func (r *commitRetrier) countLiveAttempts() (count int) {
 	return count
 }
 
-// peerFilters are tried in order. A cache that was just readmitted may still be cut off from the source.
-var peerFilters = []func(*Committer, *routing.Peer) bool{
-	func(c *Committer, peer *routing.Peer) bool { return peer.IsSuspect() || c.isLeaderless(peer) },
-	func(_ *Committer, peer *routing.Peer) bool { return peer.IsSilent() },
-	func(*Committer, *routing.Peer) bool { return false },
-}
-
 func (c *Committer) isLeaderless(peer *routing.Peer) bool {
 	reportedAt, isReported := c.leaderlessAt.Load(peer)
 	return isReported && time.Since(reportedAt.(time.Time)) < leaderlessDuration
 }
 
+// selectPeer leaves the route only if all of its caches are silent. Any cache takes any commit.
 func (r *commitRetrier) selectPeer() *routing.Peer {
-	for _, isExcluded := range peerFilters {
-		for offset := range r.peers {
-			index := (r.nextPeerIndex + offset) % len(r.peers)
-			if peer := r.peers[index]; !slices.Contains(r.openPeers, peer) && !isExcluded(r.committer, peer) {
-				r.nextPeerIndex = index + 1
+	// A cache that was just readmitted may still be cut off from the source.
+	if peer := r.selectRoutePeer(func(peer *routing.Peer) bool { return !peer.IsSuspect() && !r.committer.isLeaderless(peer) }); peer != nil {
+		return peer
+	}
+	isResponsive := func(peer *routing.Peer) bool { return !peer.IsSilent() }
+	if slices.ContainsFunc(r.peers, isResponsive) {
+		if peer := r.selectRoutePeer(isResponsive); peer != nil {
+			return peer
+		}
+	} else {
+		for _, peer := range r.committer.router.GetRoutes().caches {
+			if isResponsive(peer) && !slices.Contains(r.openPeers, peer) {
 				return peer
 			}
+		}
+	}
+	return r.selectRoutePeer(func(*routing.Peer) bool { return true })
+}
+
+func (r *commitRetrier) selectRoutePeer(isEligible func(*routing.Peer) bool) *routing.Peer {
+	for offset := range r.peers {
+		index := (r.nextPeerIndex + offset) % len(r.peers)
+		if peer := r.peers[index]; !slices.Contains(r.openPeers, peer) && isEligible(peer) {
+			r.nextPeerIndex = index + 1
+			return peer
 		}
 	}
 	return nil
@@ -252,13 +269,10 @@ func (r *commitRetrier) startAttempt(ctx context.Context) {
 		r.isClosed = true
 	}
 	peer := r.selectPeer()
-	if peer == nil || ctx.Err() != nil || r.isClosed {
+	if peer == nil || ctx.Err() != nil || r.isClosed || len(r.openPeers) == cap(r.replies) {
 		return
 	}
-	isHedge := r.countLiveAttempts() > 0
-	if (isHedge || r.needsBudget) && !r.committer.router.Pool.RetryBudget.AdmitRetry() {
-		// The cache that holds the attempt may yet go silent, and leaving it needs no budget.
-		r.isClosed = !isHedge
+	if !r.chargeAttempt(peer) {
 		return
 	}
 	r.needsBudget = false
@@ -277,6 +291,25 @@ func (r *commitRetrier) startAttempt(ctx context.Context) {
 	})
 }
 
+// chargeAttempt reports whether an attempt on peer may start.
+func (r *commitRetrier) chargeAttempt(peer *routing.Peer) bool {
+	budget, isHedge := &r.committer.router.Pool.RetryBudget, r.countLiveAttempts() > 0
+	switch {
+	case isHedge || r.needsBudget:
+		if !budget.AdmitRetry() {
+			// The cache that holds the attempt may yet go silent, and leaving it has a higher limit.
+			r.isClosed = !isHedge
+			return false
+		}
+	case !slices.ContainsFunc(r.openPeers, (*routing.Peer).IsConnected):
+		return true
+	case !budget.AdmitFailover():
+		return false
+	}
+	r.chargedPeer = peer
+	return true
+}
+
 func (r *commitRetrier) watchAttempt(ctx context.Context, peer *routing.Peer, startedAt time.Time, waitForReply func(context.Context) commitReply) {
 	r.openPeers = append(r.openPeers, peer)
 	replies := r.replies
@@ -291,6 +324,12 @@ func (r *commitRetrier) recordReply(reply *peerReply) bool {
 	r.openPeers = slices.DeleteFunc(r.openPeers, func(peer *routing.Peer) bool { return peer == reply.peer })
 	if reply.result.Outcome == commit.OutcomeUnknown {
 		r.hasUnknownAttempt, r.lastExpiresAt = true, max(r.lastExpiresAt, reply.expiresAt)
+	}
+	if r.hasReply = r.hasReply || reply.isFromCache; reply.peer == r.chargedPeer {
+		// The cache's own refusal comes after its wait for the source, so it is no sign of a queue in the network.
+		if r.chargedPeer = nil; reply.isFromCache && reply.duration < r.hedgeDelay || reply.result.Code == commit.CodeNoLeader {
+			r.committer.router.Pool.RetryBudget.RefundAttempt()
+		}
 	}
 	r.needsBudget, r.isClosed = reply.isFromCache, r.isClosed || reply.result.Code.IsFinal()
 	if reply.result.Code == commit.CodeNoLeader {

@@ -5,33 +5,26 @@ import (
 	"errors"
 	"net"
 
-	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-func newNetwork(dial dialerNetwork, stalls *watch.StallMonitor) wire.Network {
+func newNetwork(dial dialerNetwork) wire.Network {
 	if dial != nil {
-		return resettingNetwork{dial, stalls}
+		return resettingNetwork{dial}
 	}
-	return resettingNetwork{wire.TCP{}, stalls}
+	return resettingNetwork{wire.TCP{ConnectsOnce: true}}
 }
 
 // resettingNetwork makes the kernel discard the unsent output of a socket that is closed. It would otherwise go on
 // sending the commits of a killed process, which has not waited for their expiry.
-type resettingNetwork struct {
-	wire.Network
-	stalls *watch.StallMonitor
-}
+type resettingNetwork struct{ wire.Network }
 
 func (n resettingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	// The kernel's retransmissions would back off for the whole routing.StartDialTimeout.
-	ctx, cancel := n.stalls.WithTimeout(ctx, wire.DialTimeout)
-	defer cancel()
 	socket, err := n.Network.Dial(ctx, address)
 	if tcp, isTCP := socket.(interface{ SetLinger(int) error }); isTCP && err == nil {
 		_ = tcp.SetLinger(0) // It fails only if the socket is closed, which the handshake reports.
 	}
-	return socket, watch.ExplainCancellation(ctx, err)
+	return socket, err
 }
 
 // dialerNetwork is a wire.Network that can only dial.

@@ -15,7 +15,7 @@ func TestClosedSocketDiscardsUnsentOutput(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { _ = listener.Close() }()
-	socket, err := newNetwork(nil, nil).Dial(t.Context(), listener.Addr().String())
+	socket, err := newNetwork(nil).Dial(t.Context(), listener.Addr().String())
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
 	require.NoError(t, err)

@@ -31,9 +31,11 @@ type RouterOptions struct {
 type Router struct {
 	Pool *routing.Pool
 	// watchPool has connections of its own, so that no read waits behind the rows of a watch.
-	watchPool   *routing.Pool
-	lastWatchID atomic.Uint64
-	isClosed    atomic.Bool
+	watchPool *routing.Pool
+	// reloadLimits maps each *routing.Peer of watchPool to its semaphore of maxReloadBytes.
+	reloadLimits sync.Map
+	lastWatchID  atomic.Uint64
+	isClosed     atomic.Bool
 
 	options  RouterOptions
 	clock    clock.Clock
@@ -67,7 +69,7 @@ func DialRouter(ctx context.Context, options RouterOptions) (*Router, error) {
 	r := &Router{
 		options: options, clock: clock.FromContext(ctx),
 		endpoint: &wire.Endpoint{
-			Network: newNetwork(options.DialContext, stalls), TLSConfig: options.TLSConfig, Token: options.Token,
+			Network: newNetwork(options.DialContext), TLSConfig: options.TLSConfig, Token: options.Token,
 			SendsImmediately: options.SendImmediately, Stalls: stalls,
 		},
 		refreshLock: make(chan struct{}, 1), seedAddresses: map[string]string{},

@@ -37,12 +37,14 @@ type RouteTable struct {
 	// assignment is the name of floorNames.PathsVersion in a session's floors.
 	assignment string
 	routes     []Route
+	// caches are those of all shards, the region's own first, in a random order.
+	caches []*routing.Peer
 	// routeIndexes holds each slot's index in routes.
 	routeIndexes [keyspace.SlotCount]uint16
 }
 
 // Route lists the caches of a slot range: its owner, the rest of the owner's group, and then the
-// owner in each other region.
+// owner in each other region. The rest of those owners' groups are its backups.
 type Route struct {
 	owner       *routing.Peer
 	readOptions routing.ReadOptions
@@ -90,21 +92,29 @@ func (r *Router) buildRouteTable(description *discovery.Description) (*RouteTabl
 	for i, assignment := range local {
 		ownedIndexes[assignment.Caches[0].Name] = i
 	}
+	listPeers := func(nodes []topology.Node) (peers []*routing.Peer) {
+		for _, node := range nodes {
+			peers = append(peers, r.Pool.GetPeer(cmp.Or(r.seedAddresses[node.Name], node.RESPAddress)))
+		}
+		return peers
+	}
+	for _, assignments := range [][]topology.Assignment{local, remote} {
+		for _, i := range rand.Perm(len(assignments)) {
+			table.caches = append(table.caches, listPeers(assignments[i].Caches[:1])...)
+		}
+	}
 	for _, assignment := range local {
-		caches := assignment.Caches
+		caches, backups := assignment.Caches, []topology.Node(nil)
 		for _, other := range remote {
 			if other.Slots.Contains(assignment.Slots.Start) {
-				caches = append(caches, other.Caches[0])
+				caches, backups = append(caches, other.Caches[0]), append(backups, other.Caches[1:]...)
 			}
 		}
 		next := Route{readOptions: routing.ReadOptions{
 			HedgeDelay: r.options.HedgeDelay, Timeout: r.options.ReadTimeout, MaxReplies: maxReplies, RequiresFresh: true,
 			RemotePeerCount: len(caches) - len(assignment.Caches), Budget: r.Pool.GetShardBudget(caches[0].Slots),
+			Peers: listPeers(caches), BackupPeers: listPeers(backups),
 		}}
-		for _, node := range caches {
-			next.readOptions.Peers = append(next.readOptions.Peers,
-				r.Pool.GetPeer(cmp.Or(r.seedAddresses[node.Name], node.RESPAddress)))
-		}
 		for _, member := range assignment.Caches {
 			next.groupIndexes = append(next.groupIndexes, ownedIndexes[member.Name])
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/client/routing"
@@ -54,6 +55,10 @@ type Watcher struct {
 	// moveAt is when another cache is tried, while the current one is not fresh.
 	moveAt    time.Time
 	moveDelay time.Duration
+	// hasLostState says that a failure or a refusal has followed the last answered watermark.
+	hasLostState bool
+	// maxReplyBytes is the size of the largest reply with rows or a state.
+	maxReplyBytes int
 }
 
 type openWatch struct {
@@ -104,10 +109,16 @@ func (w *Watcher) ReadUpdate(ctx context.Context) (update rowwatch.Update, err e
 		return rowwatch.Update{}, ctx.Err()
 	case w.Router.isClosed.Load():
 		return rowwatch.Update{}, errClosed
+	case errors.Is(err, errReloadLimit):
+		var refusal lookup.Answer
+		refusal.RefuseWithCode(lookup.CodeOverloaded, err.Error())
+		return rowwatch.Update{Steps: []rowwatch.Step{{Watermark: refusal}}}, nil
 	case err != nil:
 		return w.handleFailure(ctx, err)
 	}
 	w.failureCount, w.last = 0, *update.GetLastWatermark()
+	// A load that has begun has its slot on the cache, and a final refusal ends none.
+	w.hasLostState = w.last.State == lookup.StateRefused && !w.last.Code.IsFinal()
 	switch {
 	case w.last.State == lookup.StateInvalid:
 		return rowwatch.Update{}, w.convertInvalidStep(&update.Steps[len(update.Steps)-1])
@@ -149,7 +160,7 @@ func (w *Watcher) planMove() {
 
 func (w *Watcher) handleFailure(ctx context.Context, err error) (rowwatch.Update, error) {
 	w.Close()
-	w.last = lookup.Answer{}
+	w.last, w.hasLostState = lookup.Answer{}, true
 	if w.failureCount++; w.failureCount >= w.peerCount {
 		if errors.Is(err, wire.ErrUnauthorized) {
 			return rowwatch.Update{}, fmt.Errorf("freshpath: %w", err)
@@ -166,8 +177,13 @@ func (w *Watcher) handleFailure(ctx context.Context, err error) (rowwatch.Update
 func (w *Watcher) selectPeer() *routing.Peer {
 	if len(w.candidates) == 0 {
 		finder := w.Router.NewRouteFinder()
+		options := finder.FindRoute(string(w.Request.Targets[0].Key)).SelectReadOptions(finder.Slot)
+		readPeers := options.Peers
+		if !slices.ContainsFunc(readPeers, func(peer *routing.Peer) bool { return !w.Router.watchPool.GetPeer(peer.Address).IsSilent() }) {
+			readPeers = slices.Concat(readPeers, options.BackupPeers)
+		}
 		var avoided []*routing.Peer
-		for _, readPeer := range finder.FindRoute(string(w.Request.Targets[0].Key)).SelectReadOptions(finder.Slot).Peers {
+		for _, readPeer := range readPeers {
 			peer := w.Router.watchPool.GetPeer(readPeer.Address)
 			if peer == w.lastPeer || peer.IsSilent() || readPeer.IsEjected() {
 				avoided = append(avoided, peer)
@@ -188,7 +204,11 @@ func (w *Watcher) pollCurrent(ctx context.Context) (update rowwatch.Update, err 
 		if w.failureCount <= w.peerCount && !w.Request.IsMerged {
 			margin = min(margin, firstRoundMargin)
 		}
-		w.current, update, err = w.openWatch(ctx, w.selectPeer(), margin, false)
+		peer := w.selectPeer()
+		if w.current, update, err = w.openWatch(ctx, peer, margin, false); errors.Is(err, errReloadLimit) {
+			// Another cache would be behind the same link.
+			w.current, w.candidates = nil, slices.Insert(w.candidates, 0, peer)
+		}
 		return update, err
 	}
 	interval, margin := firstPollInterval, w.Router.options.ReadTimeout
@@ -244,6 +264,11 @@ func (w *Watcher) openWatch(
 func (w *Watcher) sendPoll(
 	ctx context.Context, opened *openWatch, poll *rowwatch.Poll, margin time.Duration,
 ) (rowwatch.Update, error) {
+	release, err := w.admitPoll(ctx, opened.peer)
+	if err != nil {
+		return rowwatch.Update{}, err
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(ctx, poll.Interval+margin)
 	defer cancel()
 	// This keeps the connection from being closed as idle.
@@ -256,5 +281,9 @@ func (w *Watcher) sendPoll(
 	if err != nil {
 		return rowwatch.Update{}, err
 	}
-	return rowwatch.DecodeUpdate(payload, sentAt, w.Router.clock.Now())
+	update, err := rowwatch.DecodeUpdate(payload, sentAt, w.Router.clock.Now())
+	if err == nil && update.GetLastWatermark().State != lookup.StateRefused {
+		w.maxReplyBytes = max(w.maxReplyBytes, len(payload))
+	}
+	return update, err
 }

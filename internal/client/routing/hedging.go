@@ -39,8 +39,9 @@ func selectHedgeLimit(elapsed time.Duration) attemptLimit {
 var errNoPeer = errors.New("no node holds the key")
 
 // hedger continues a read whose first attempt was late, failed, or was not final. A further attempt is one of:
-//   - a failover from a peer that has failed or is silent, or has shed a read for which another has capacity,
-//     which adds no load and is free;
+//   - a failover from a peer that has failed, or has shed a read for which another has capacity, which adds no load
+//     and is free;
+//   - a failover from a silent peer, whose request may still be in a queue, so it adds to the RetryBudget's debt;
 //   - a hedge of an overdue attempt, which the RetryBudget must admit. It goes only to spare capacity, and is
 //     refunded if it wins against a node that has reported an excess, or after lateHedgeDelay;
 //   - a retry after another reply, which the circuitBreaker must admit too. If it succeeds, the read
@@ -73,6 +74,8 @@ type attempt struct {
 	isUnsent bool
 	// wasShed says that its reply had progressShed.
 	wasShed bool
+	// isCharged says that it has added to the RetryBudget's debt.
+	isCharged bool
 	// startedAt is an elapsed time. The attempt is overdue hedgeDelay later.
 	startedAt, hedgeDelay time.Duration
 }
@@ -92,6 +95,7 @@ func (h *hedger) run(ctx context.Context) {
 	for _, cancel := range h.cancels {
 		cancel()
 	}
+	h.pool.recordReadEnd(h.options, h.isAnswered || h.replyCount > 0 && !h.isUnsent)
 	budget := h.pool.selectBudget(h.options)
 	if h.hedgeCount > 0 && h.isAnswered && (h.isShed || h.attempts[0].isOpen) &&
 		(h.hasLateHedge || h.peer.estimateExcess(h.pool.clock.Now()) > 0) {
@@ -154,7 +158,7 @@ func (h *hedger) advance(ctx context.Context) (isEnded bool) {
 	return h.recordOutcome(&next)
 }
 
-// retryAfterRedial reports whether it has started an attempt at a local peer that has returned since its last dial.
+// retryAfterRedial reports whether it has started an attempt at a peer that has returned since its last dial.
 // It runs only once no peer of any region is left.
 func (h *hedger) retryAfterRedial(ctx context.Context, elapsed time.Duration) bool {
 	if h.hasRedialed || h.replyCount > 0 {
@@ -168,9 +172,14 @@ func (h *hedger) retryAfterRedial(ctx context.Context, elapsed time.Duration) bo
 	}
 	dialCtx, cancel := context.WithTimeout(ctx, min(timeout, h.timeout-elapsed))
 	defer cancel()
-	for _, peer := range h.options.Peers[:len(h.options.Peers)-h.options.RemotePeerCount] {
-		isUnsentToPeer := func(a attempt) bool { return a.peer == peer && a.isUnsent }
-		if slices.ContainsFunc(h.attempts, isUnsentToPeer) && peer.waitForRedial(dialCtx, h.startedAt) {
+	peers := slices.DeleteFunc(slices.Concat(h.options.Peers, h.options.BackupPeers), func(peer *Peer) bool {
+		return !slices.ContainsFunc(h.attempts, func(a attempt) bool { return a.peer == peer && a.isUnsent })
+	})
+	for _, peer := range peers {
+		peer.requestRedial(peer.link.Load(), h.startedAt)
+	}
+	for _, peer := range peers {
+		if peer.waitForRedial(dialCtx, h.startedAt) {
 			h.startAttempt(ctx, peer, false)
 			return true
 		}
@@ -226,7 +235,12 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	if !isFailover && !h.chargeAttempt(isRetry && (!h.isShed || latest.hasReplied), runningTime) {
 		return false
 	}
+	isDuplicate := isFailover && latest.isOpen && latest.peer.IsConnected()
+	if isDuplicate && !h.admitAttempt(failoverLimit) {
+		return false
+	}
 	h.startAttempt(ctx, next, isRetry)
+	h.attempts[len(h.attempts)-1].isCharged = !isFailover || isDuplicate
 	return true
 }
 
@@ -255,15 +269,15 @@ func (o *ReadOptions) acceptsHedge(peer, first *Peer, elapsed time.Duration, now
 	switch {
 	case !peer.hasSpareCapacity(now) && (elapsed < lateHedgeDelay || !peer.acceptsShedRead(now)):
 		return false
-	case peer.isConnected():
+	case peer.IsConnected():
 		return !o.isRemote(peer) || peer.confirmState(now)
 	case !o.isRemote(peer):
-		return first.isConnected() || elapsed >= hedgeDialDelay
+		return first.IsConnected() || elapsed >= hedgeDialDelay
 	case peer.pool.discountStalls(hedgeDialDelay) < hedgeDialDelay/2:
 		// The reads of this process are late on every node, and handshakes would make them later still.
 	case elapsed >= maxSilence:
 		peer.requestConnection()
-	case elapsed >= hedgeDialDelay && first.isConnected():
+	case elapsed >= hedgeDialDelay && first.IsConnected():
 		o.requestOptionalConnection(peer, maxHedgeDialDebt)
 	}
 	return false
@@ -303,7 +317,7 @@ func (h *hedger) selectPeer(isRetry bool, runningTime time.Duration, isEligible 
 // startAttempt also asks for the items that have a final answer, so that all can have one as-of.
 func (h *hedger) startAttempt(ctx context.Context, peer *Peer, isRetry bool) {
 	if h.laterOutcomes == nil {
-		h.laterOutcomes = make(chan outcome, 2*len(h.options.Peers))
+		h.laterOutcomes = make(chan outcome, 2*(len(h.options.Peers)+len(h.options.BackupPeers)))
 	}
 	itemIndexes := slices.DeleteFunc(slices.Clone(h.itemIndexes), func(i int) bool {
 		answer := &h.batch.Items[i].Answer
@@ -361,6 +375,11 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 		return false
 	}
 	ended.hasReplied = true
+	latency := h.pool.clock.Now().Sub(result.sentAt)
+	// The round trip of a new connection can include a queue.
+	if ended.isCharged && h.pool.discountStalls(latency) <= h.options.HedgeDelay+min(ended.peer.GetRoundTrip(), maxBacklogAllowance) {
+		h.pool.selectBudget(h.options).retries.RefundAttempt()
+	}
 	// A peer that was asked earlier may still answer what this one refuses.
 	awaitsEarlierPeer := slices.ContainsFunc(earlier, attempt.mayReply)
 	h.replyCount++
@@ -378,7 +397,7 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 	ended.peer.recordWin()
 	h.isAnswered = true
 	// A win by a peer that was late too is a sign of an overload, which an ejection would make worse.
-	if now := h.pool.clock.Now(); now.Sub(result.sentAt) <= h.options.HedgeDelay+ended.peer.GetRoundTrip() {
+	if now := h.pool.clock.Now(); latency <= h.options.HedgeDelay+ended.peer.GetRoundTrip() {
 		for _, loser := range earlier {
 			h.scoreLoser(loser, now)
 		}

@@ -137,7 +137,7 @@ func (o *ReadOptions) hasShedReadTarget(now clock.Time) bool {
 // That decays for seconds after the node has stopped shedding.
 func (o *ReadOptions) acceptsChargedRetry(peer *Peer, now clock.Time) bool {
 	report := peer.report.Load()
-	return o.RequiresFresh && peer.isConnected() && !peer.IsEjected() && report != nil && !report.IsWarming &&
+	return o.RequiresFresh && peer.IsConnected() && !peer.IsEjected() && report != nil && !report.IsWarming &&
 		(!report.IsShedding || now.Sub(report.receivedAt) > minSheddingDuration)
 }
 
@@ -159,7 +159,7 @@ func (o *ReadOptions) divertExcess(first *Peer, now clock.Time) *Peer {
 		}
 		switch {
 		case peer == first || peer.IsEjected() || isRemote && draw >= excess:
-		case isRemote && !peer.isConnected():
+		case isRemote && !peer.IsConnected():
 			if excess >= remoteDialExcess {
 				o.requestOptionalConnection(peer, maxDiversionDialDebt)
 			}

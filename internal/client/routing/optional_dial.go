@@ -19,7 +19,7 @@ const (
 // KeepStandbyConnections connects to the peers in other regions while the first one is in use. Each call dials at most
 // once, and keeps an open connection for another idleTimeout.
 func (o *ReadOptions) KeepStandbyConnections() {
-	if !o.Peers[0].isConnected() {
+	if !o.Peers[0].IsConnected() {
 		return
 	}
 	for _, peer := range o.listRemotePeers() {
@@ -51,7 +51,7 @@ func (o *ReadOptions) requestOptionalConnection(peer *Peer, maxDebt int64) {
 // prefersRemotePeers reports whether a client moves load to the owner in another region before the caches of its own.
 // Those lack the keys, and share the first one's replicas and perhaps its machine.
 func (o *ReadOptions) prefersRemotePeers() bool {
-	isUsable := func(peer *Peer) bool { return peer.isConnected() && !peer.IsEjected() }
+	isUsable := func(peer *Peer) bool { return peer.IsConnected() && !peer.IsEjected() }
 	return o.RequiresFresh && slices.ContainsFunc(o.listRemotePeers(), isUsable)
 }
 

@@ -16,14 +16,6 @@ import (
 )
 
 const (
-	// A failed dial is repeated after redialDelay, or after minRedialDelay if a read waits for that.
-	redialDelay, minRedialDelay = 100 * time.Millisecond, 5 * time.Millisecond
-	// While no call needs the node, that grows to 1/redialDivisor of its silence, up to maxRedialDelay.
-	redialDivisor  = 8
-	maxRedialDelay = time.Second
-	// A client multiplies that by half of Pool.redialCount, up to maxRedialFactor. The dials to a lost
-	// region would otherwise take more processor time than its reads.
-	maxRedialFactor = 5
 	// pingTimeout ends a silent connection, whose retransmission timer may have backed off for minutes.
 	pingTimeout = 3 * time.Second
 	// A node is silent once it has sent nothing after a ping for minSilence, plus its expected latency, and has
@@ -54,8 +46,7 @@ type Peer struct {
 	standbyKeptAt                  atomic.Pointer[time.Time]
 	isEjected, isEjectedRepeatedly atomic.Bool
 	ejections, overdueSignals      chan struct{}
-	// redialRequests shorten the wait for the next dial to minRedialDelay, and failedCalls to redialDelay.
-	redialRequests, failedCalls chan struct{}
+	redialState
 	// isCatchingUp says that the node is ejected only because it was silent.
 	isCatchingUp atomic.Bool
 	ranking
@@ -75,15 +66,14 @@ type link struct {
 	caller   *wire.Caller
 	err      error
 	isSilent bool
-	// rejectedAt is the start of a dial that has failed within redialDelay, as one to a closed port does.
+	// rejectedAt is the start of a dial that has failed within maxRejectionLatency, as one to a closed port does.
 	rejectedAt time.Time
 }
 
 func newPeer(pool *Pool, address string) *Peer {
 	return &Peer{
 		Address: address, pool: pool, link: watch.NewValue(link{}), ejections: make(chan struct{}, 1),
-		overdueSignals: make(chan struct{}, 1), redialRequests: make(chan struct{}, 1),
-		failedCalls: make(chan struct{}, 1),
+		overdueSignals: make(chan struct{}, 1), redialState: newRedialState(),
 	}
 }
 
@@ -101,7 +91,8 @@ func (p *Peer) IsSilent() bool { return p.link.Load().isSilent }
 // IsSuspect reports whether the node is silent, or keeps being ejected within backoffResetDelay.
 func (p *Peer) IsSuspect() bool { return p.IsSilent() || p.isEjectedRepeatedly.Load() }
 
-func (p *Peer) isConnected() bool { return p.link.Load().caller != nil }
+// IsConnected reports whether the Peer has a connection, which may be silent.
+func (p *Peer) IsConnected() bool { return p.link.Load().caller != nil }
 
 // GetRoundTrip returns the lowest round trip measured on the current connection, or zero before any.
 func (p *Peer) GetRoundTrip() time.Duration {
@@ -168,23 +159,6 @@ func (p *Peer) GetCaller(ctx context.Context) (*wire.Caller, error) {
 	}
 }
 
-// waitForRedial reports whether the node is connected. If it has rejected only dials from before startedAt, it may have
-// started since, so that takes the result of another one.
-func (p *Peer) waitForRedial(ctx context.Context, startedAt time.Time) bool {
-	for {
-		current, changed := p.link.Watch()
-		if current.rejectedAt.IsZero() || !current.rejectedAt.Before(startedAt) {
-			return current.caller != nil && !current.isSilent
-		}
-		watch.SendSignal(p.redialRequests)
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
 // Call sends one request and waits for its reply.
 func (p *Peer) Call(ctx context.Context, method wire.Kind, encode wire.Encoder) ([]byte, error) {
 	caller, err := p.GetCaller(ctx)
@@ -203,56 +177,38 @@ func (p *Peer) maintainConnection() {
 	if p.isInUse.Load() {
 		lastUse = time.Now()
 	}
-	for {
+	for hasTimedOut := false; ; {
 		dialedAt := time.Now()
-		err := p.runConnection(ctx)
+		err := p.runConnection(ctx, hasTimedOut)
 		if p.isInUse.Swap(false) {
 			lastUse = time.Now()
 		}
 		if errors.Is(err, errIdle) || time.Since(lastUse) >= p.getRedialDuration() {
 			break
 		}
+		lost, duration := p.link.Load(), time.Since(dialedAt)
+		isRejected := p.pool.discountStalls(duration) < maxRejectionLatency
+		// A late rejection has waited in a queue too.
+		hasTimedOut = lost.caller == nil && !isRejected || errors.Is(err, context.DeadlineExceeded)
 		p.silentAt = cmp.Or(p.silentAt, time.Now())
-		if lost := p.link.Load(); lost.caller != nil && !lost.isSilent && time.Since(dialedAt) >= redialDelay {
+		if lost.caller != nil && !lost.isSilent && !hasTimedOut && duration >= redialDelay {
 			// The connection may have been half-open since a reboot of the node's host.
 			p.link.Store(link{isSilent: true})
-		} else {
-			failed := link{err: err, isSilent: true}
-			if time.Since(dialedAt) < redialDelay {
-				failed.rejectedAt = dialedAt
-			}
-			if p.link.Store(failed); !p.waitForNextDial(ctx) {
-				return
-			}
+			continue
+		}
+		failed := link{err: err, isSilent: true}
+		if isRejected {
+			failed.rejectedAt = dialedAt
+		}
+		if p.link.Store(failed); !p.waitForNextDial(ctx, hasTimedOut) {
+			return
 		}
 	}
+	p.setRedialed(false)
 	p.endEjection()
 	p.silentAt = time.Time{}
 	p.isRunning.Store(false)
 	p.link.Store(link{})
-}
-
-// waitForNextDial reports false if ctx has ended.
-func (p *Peer) waitForNextDial(ctx context.Context) bool {
-	backoff := min(time.Since(p.silentAt)/redialDivisor, maxRedialDelay)
-	if p.pool.service == wire.ServiceClient {
-		backoff *= time.Duration(min(max(1, p.pool.redialCount.Add(1)/2), maxRedialFactor))
-		defer p.pool.redialCount.Add(-1)
-	}
-	backoffEnded := time.After(backoff)
-	watch.Sleep(ctx, minRedialDelay)
-	select {
-	case <-p.redialRequests:
-	case <-ctx.Done():
-	case <-time.After(redialDelay - minRedialDelay):
-		select {
-		case <-p.redialRequests:
-		case <-p.failedCalls:
-		case <-backoffEnded:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
 
 func (p *Peer) endEjection() {
@@ -274,11 +230,12 @@ func (p *Peer) endSilence(caller *wire.Caller) {
 	p.link.Store(link{caller: caller})
 }
 
-func (p *Peer) runConnection(ctx context.Context) error {
+func (p *Peer) runConnection(ctx context.Context, followsTimeout bool) error {
 	timeout := wire.DialTimeout
-	if p.pool.IsStarting.Load() {
+	if followsTimeout || p.pool.IsStarting.Load() {
 		timeout = StartDialTimeout
 	}
+	dialedAt := time.Now()
 	dialCtx, cancel := p.pool.endpoint.Stalls.WithTimeout(ctx, timeout)
 	caller, err := p.pool.endpoint.DialCaller(dialCtx, p.Address, p.pool.service)
 	err = watch.ExplainCancellation(dialCtx, err)
@@ -296,6 +253,7 @@ func (p *Peer) runConnection(ctx context.Context) error {
 	p.report.Store(nil)
 	p.endEjection()
 	p.endSilence(caller)
+	p.recordConnection(caller.Peer.Region, time.Since(dialedAt))
 	idleCheck := time.NewTicker(idleTimeout)
 	defer idleCheck.Stop()
 	var backoffEnded <-chan time.Time

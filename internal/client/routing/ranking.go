@@ -160,13 +160,18 @@ func (o *ReadOptions) rankPeers(buffer []*Peer, attemptCount int) []*Peer {
 	} else {
 		buffer = append(append(buffer, remotePeers...), o.Peers[:localCount]...)
 	}
+	if !slices.ContainsFunc(o.Peers, func(peer *Peer) bool { return !peer.IsSilent() }) {
+		buffer = append(buffer, o.BackupPeers...)
+	}
 	slices.SortStableFunc(buffer, func(a, b *Peer) int { return a.computePenalty() - b.computePenalty() })
 	return buffer
 }
 
 func (o *ReadOptions) listRemotePeers() []*Peer { return o.Peers[len(o.Peers)-o.RemotePeerCount:] }
 
-func (o *ReadOptions) isRemote(peer *Peer) bool { return slices.Contains(o.listRemotePeers(), peer) }
+func (o *ReadOptions) isRemote(peer *Peer) bool {
+	return slices.Contains(o.listRemotePeers(), peer) || slices.Contains(o.BackupPeers, peer)
+}
 
 // replaceEjectedPeer prefers an ejected peer that still replies to one in another region that is not connected yet.
 // The clients of a lost region spread over all others.
@@ -178,7 +183,7 @@ func (o *ReadOptions) replaceEjectedPeer() *Peer {
 	for _, peer := range o.listRemotePeers() {
 		peer.requestConnection()
 	}
-	isUsable := func(peer *Peer) bool { return peer.isConnected() && !peer.IsSilent() }
+	isUsable := func(peer *Peer) bool { return peer.IsConnected() && !peer.IsSilent() }
 	localPeers := o.Peers[:len(o.Peers)-o.RemotePeerCount]
 	if o.RequiresFresh && !slices.ContainsFunc(localPeers, isUsable) {
 		// The nearest region alone would get twice its load, and shed for seconds before its excess had moved.

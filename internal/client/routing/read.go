@@ -29,6 +29,8 @@ type ReadOptions struct {
 	// RemotePeerCount says that the last Peers are in other regions. They are ranked by round trip, and
 	// precede the rest of the others after maxLocalAttempts.
 	RemotePeerCount int
+	// BackupPeers are further ones in other regions, for when all Peers are silent.
+	BackupPeers []*Peer
 	// HedgeDelay, plus its expected latency, is how long a peer may take before the next is asked too.
 	HedgeDelay time.Duration
 	// Timeout ends the read, unless its lookup.Batch has a shorter one.
@@ -255,7 +257,7 @@ func (r *Read) WaitForReply() (reply []byte, sentAt clock.Time) {
 // Accept ends a read whose reply, which the caller has decoded, has a final answer for every key.
 func (r *Read) Accept() {
 	r.peer.recordWin()
-	r.release()
+	r.endWithFirstReply()
 }
 
 // AcceptOverload is Accept for a reply that refuses every key with lookup.CodeOverloaded. It does nothing and
@@ -264,8 +266,13 @@ func (r *Read) AcceptOverload() bool {
 	if r.handleOverload(r.peer) != progressRefused {
 		return false
 	}
-	r.release()
+	r.endWithFirstReply()
 	return true
+}
+
+func (r *Read) endWithFirstReply() {
+	r.pool.recordReadEnd(r.options, !r.isUnsent)
+	r.release()
 }
 
 // handleOverload follows such a refusal from peer. A node that reports neither an excess nor shedding has refused for
@@ -302,7 +309,7 @@ func (r *Read) FinishWithoutRetry(batch *lookup.Batch, itemIndexes []int) bool {
 	case progressAnswered:
 		r.Accept()
 	case progressRefused:
-		r.release()
+		r.endWithFirstReply()
 	default:
 		return false
 	}

@@ -44,10 +44,17 @@ func (p *Pool) recordRead(options *ReadOptions) {
 	}
 }
 
+func (p *Pool) recordReadEnd(options *ReadOptions, hasReply bool) {
+	p.RetryBudget.RecordEnd(hasReply)
+	if budget := p.selectBudget(options); budget != &p.defaultBudget {
+		budget.retries.RecordEnd(hasReply)
+	}
+}
+
 func (p *Pool) admitAttempt(options *ReadOptions, limit attemptLimit) bool {
 	budget := p.selectBudget(options)
 	isAdmitted := budget.retries.admitAttempt(limit)
-	if isAdmitted && budget != &p.defaultBudget {
+	if isAdmitted && limit != failoverLimit && budget != &p.defaultBudget {
 		p.RetryBudget.admittedCount.Add(1)
 	}
 	return isAdmitted

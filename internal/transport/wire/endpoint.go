@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -212,7 +213,7 @@ func (e *Endpoint) dial(
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	socket, err := e.Network.Dial(ctx, address)
+	socket, err := e.connect(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -243,6 +244,14 @@ func (e *Endpoint) dial(
 		return nil, fmt.Errorf("handshake with address=%s service=%s: %w", address, service, err)
 	}
 	return conn, nil
+}
+
+// connect ends after DialTimeout even if the handshake has more time, because the kernel's retransmissions back off.
+func (e *Endpoint) connect(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := e.Stalls.WithTimeout(ctx, DialTimeout)
+	defer cancel()
+	socket, err := e.Network.Dial(ctx, address)
+	return socket, watch.ExplainCancellation(ctx, err)
 }
 
 // completeDial acts on the acceptor's Hello. The dialer's has stated at least the cluster version announced.

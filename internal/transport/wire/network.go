@@ -26,11 +26,20 @@ type TCPSocket interface {
 }
 
 // TCP is the operating system's Network.
-type TCP struct{}
+type TCP struct {
+	// ConnectsOnce leaves the repetition of a SYN to the kernel. The attempts of connectRepeatedly, from thousands of
+	// dialers, would keep a host's network saturated.
+	ConnectsOnce bool
+}
 
 // Dial implements Network.
-func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := connectRepeatedly(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) })
+func (t TCP) Dial(ctx context.Context, address string) (socket net.Conn, err error) {
+	connect := func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) }
+	if t.ConnectsOnce {
+		socket, err = connect(ctx)
+	} else {
+		socket, err = connectRepeatedly(ctx, connect)
+	}
 	if wrap, isSet := ctx.Value(socketWrapperKey{}).(SocketWrapper); isSet && err == nil {
 		return wrap(socket.(*net.TCPConn))
 	}
@@ -79,5 +88,8 @@ func connectRepeatedly(ctx context.Context, connect func(context.Context) (net.C
 
 // Listen implements Network.
 func (TCP) Listen(ctx context.Context, address string) (net.Listener, error) {
-	return new(net.ListenConfig).Listen(ctx, "tcp", address)
+	// A Multipath TCP socket has no TCP_USER_TIMEOUT, with which package delivery expires replies. Such a client falls back to TCP.
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	return config.Listen(ctx, "tcp", address)
 }

@@ -1,0 +1,108 @@
+package routing_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/client/routing"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+func TestLateHedgesOfInfrequentReaderArePaidForByReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		first.delay.Store(int64(700 * time.Millisecond))
+		second.delay.Store(int64(700 * time.Millisecond))
+		const readCount = 600
+		var reads sync.WaitGroup
+		for range readCount {
+			reads.Go(func() { readKey(0) })
+			time.Sleep(200 * time.Millisecond)
+		}
+		reads.Wait()
+		require.Less(t, first.readCount.Load()+second.readCount.Load(), int64(readCount*12/10))
+	})
+}
+
+func TestCallsDoNotShortenBackoffAfterTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peerCount, duration = 12, time.Minute
+		network := new(silentNetwork)
+		pool := routing.NewPool(&wire.Endpoint{Network: network}, wire.ServiceClient, clock.NewRuntime())
+		defer pool.Close()
+		for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(100 * time.Millisecond) {
+			for i := range peerCount {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+				_, _ = pool.GetPeer(fmt.Sprint("silent:", i)).GetCaller(ctx)
+				cancel()
+			}
+		}
+		require.Less(t, network.dialCount.Load(), int64(peerCount*duration/wire.DialTimeout*6/10))
+	})
+}
+
+// cutNetwork holds each dial that starts while isCut until its timeout.
+type cutNetwork struct {
+	*simnet.Network
+	isCut atomic.Bool
+}
+
+func (n *cutNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if n.isCut.Load() {
+		<-ctx.Done()
+	}
+	return n.Network.Dial(ctx, address)
+}
+
+func TestReturnedNodeEndsBackoffOfItsRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, placement := &cutNetwork{Network: simnet.New()}, &topology.Map{}
+		network.isCut.Store(true)
+		pool := routing.NewPool(&wire.Endpoint{Network: network}, wire.ServiceClient, clock.NewRuntime())
+		defer pool.Close()
+		for i := range 40 {
+			placement.Nodes = append(placement.Nodes, testenv.NewNode(fmt.Sprint("node", i), topology.RoleCache))
+		}
+		var peers []*routing.Peer
+		for _, node := range placement.Nodes {
+			env := testenv.New(t, network.Network, placement, node.Name, nil)
+			env.Server.Handle(wire.ServiceClient, func(_ context.Context, conn *wire.Conn) {
+				for err := error(nil); err == nil; {
+					_, _, err = conn.ReadKnownFrame(1)
+				}
+			})
+			testenv.Serve(t, env)
+			peers = append(peers, pool.GetPeer(node.NodeAddress))
+			peers[len(peers)-1].FindCaller()
+		}
+		time.Sleep(time.Minute)
+		network.isCut.Store(false)
+		for countConnected(peers) == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(200 * time.Millisecond)
+		// The others are in a dial, for under half of the time.
+		require.Greater(t, countConnected(peers), len(peers)/4)
+	})
+}
+
+func countConnected(peers []*routing.Peer) (count int) {
+	for _, peer := range peers {
+		if peer.IsConnected() {
+			count++
+		}
+	}
+	return count
+}
