@@ -39,7 +39,8 @@ func TestRemovedCacheThatIsCutOffKeepsNoOldSettings(t *testing.T) {
 			// On a busy machine the notice can miss its timeout.
 			poller.WaitUntil(t, "the removed cache refused", func() bool {
 				output, exitCode := c.runCommand(testCase.commandLine)
-				require.Equal(t, testCase.isSourceDown, exitCode != 0, output)
+				isPending := strings.Contains(output, "removed and not reached")
+				require.Equal(t, testCase.isSourceDown || isPending, exitCode != 0, output)
 				return strings.Contains(readKey().body, testCase.expectedText)
 			})
 			if !testCase.isSourceDown {
@@ -48,4 +49,19 @@ func TestRemovedCacheThatIsCutOffKeepsNoOldSettings(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestChangeIsPendingOnASilentRemovedCacheUntilItIsForgotten(t *testing.T) {
+	t.Parallel()
+	c := startSecuredCluster(t, localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 2})
+	name := c.GetManifest().SelectNodes(topology.RoleCache, "")[1].Name
+	c.addCredential(t, "leaked --admin")
+	c.requireFailure("topology forget "+name, "is not among the removed nodes")
+	c.requireSuccess("fault pause " + name)
+	c.requireSuccess("topology remove --force --timeout 1m " + name)
+	c.requireFailure("credential revoke leaked --timeout 1m", "freshpath topology forget "+name)
+	c.requireFailure("config apply --force --timeout 1m "+writeConfig(t, "2s"), "freshpath topology forget "+name)
+	c.requireSuccess("topology forget --timeout 1m " + name)
+	require.NotContains(t, c.requireSuccess("credential revoke leaked --timeout 1m"), name)
+	c.requireSuccess("fault kill " + name)
 }

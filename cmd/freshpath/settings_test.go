@@ -192,7 +192,7 @@ func TestRevocationWithoutTheSource(t *testing.T) {
 	document, err := node.FetchSettings(security.WithAccess(t.Context(), admin), c.cache.HTTPAddress)
 	require.NoError(t, err)
 	listed, _ := document.Topology.FindNode(c.cache.Name)
-	err = settings.SendRevocations(security.WithAccess(t.Context(), leaked), wire.TCP{}, listed, []string{document.Credentials[0].TokenHash})
+	err = settings.SendRevocations(security.WithAccess(t.Context(), leaked), wire.TCP{}, listed, &settings.Revocations{NewHashes: []string{document.Credentials[0].TokenHash}})
 	require.ErrorContains(t, err, "needs the node identity")
 	require.Equal(t, http.StatusOK, getStatusCode(leaked, c.cache.HTTPAddress))
 
@@ -281,7 +281,7 @@ func requireRefusalAfterPartition(t *testing.T, submitRequest func(context.Conte
 	c.requireSuccess("fault kill replica,view")
 	for _, leaked := range document.Credentials[1:] {
 		c.requireSuccess("fault partition source")
-		require.NoError(t, settings.SendRevocations(asNode, wire.TCP{}, cache, []string{leaked.TokenHash}))
+		require.NoError(t, settings.SendRevocations(asNode, wire.TCP{}, cache, &settings.Revocations{NewHashes: []string{leaked.TokenHash}}))
 		c.requireSuccess("fault heal")
 		ctx, cancel := context.WithTimeout(security.WithAccess(t.Context(), accessByName[leaked.Name]), testcluster.WaitTimeout)
 		err = submitRequest(ctx, document.Topology)

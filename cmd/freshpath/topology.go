@@ -22,6 +22,7 @@ type topologyCommand struct {
 	Drain    topologyDrainCommand    `cmd:"" help:"Stop routing to nodes, which stay in the topology."`
 	Activate topologyActivateCommand `cmd:"" help:"Route to drained nodes again."`
 	Remove   topologyRemoveCommand   `cmd:"" help:"Remove nodes, and wait until they can be stopped."`
+	Forget   topologyForgetCommand   `cmd:"" help:"Declare that removed nodes no longer run, so that no change waits for them."`
 	Split    topologySplitCommand    `cmd:"" help:"Halve a shard among its caches and replicas."`
 }
 
@@ -91,6 +92,7 @@ type (
 	topologyDrainCommand    struct{ nodeChangeFlags }
 	topologyActivateCommand struct{ nodeChangeFlags }
 	topologyRemoveCommand   struct{ nodeChangeFlags }
+	topologyForgetCommand   struct{ nodeChangeFlags }
 )
 
 func (c *topologyDrainCommand) Run(ctx context.Context) error {
@@ -103,6 +105,19 @@ func (c *topologyActivateCommand) Run(ctx context.Context) error {
 
 func (c *topologyRemoveCommand) Run(ctx context.Context) error {
 	return c.applyChange(ctx, settings.Change{Remove: c.Names})
+}
+
+func (c *topologyForgetCommand) Run(ctx context.Context) error {
+	cluster, err := c.connect(ctx, c.Timeout)
+	if err != nil {
+		return err
+	}
+	for _, name := range c.Names {
+		if !slices.ContainsFunc(cluster.Document.RemovedNodes, func(removed topology.Node) bool { return removed.Name == name }) {
+			return fmt.Errorf("node=%.80q is not among the removed nodes; run `freshpath topology remove` first", name)
+		}
+	}
+	return cluster.Apply(ctx, settings.Change{Stopped: c.Names})
 }
 
 type topologySplitCommand struct {

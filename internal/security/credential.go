@@ -35,6 +35,9 @@ type Credential struct {
 	Write []string `json:"write,omitempty"`
 	// IsAdmin allows everything but the services between nodes.
 	IsAdmin bool `json:"is_admin,omitempty"`
+	// Issuers maps the hash of the token that added the credential, and of those from which that one derives, to the
+	// version of the credentials to which it made its addition.
+	Issuers map[string]uint64 `json:"issuers,omitempty"`
 }
 
 // GenerateToken returns a new token and sets c.TokenHash.

@@ -26,6 +26,8 @@ type Guard struct {
 	// MayLackRevocation, if set before the node serves, reports whether the credentials can be older than
 	// some that the node has confirmed or has been told of.
 	MayLackRevocation func() bool
+	// HasExpiredSettings, if set before the node serves, reports whether a revocation that the node lacks can be in force.
+	HasExpiredSettings func() bool
 
 	identity *Identity
 	// principals maps Credential.TokenHash. Each map is immutable.
@@ -119,7 +121,7 @@ func (g *Guard) Authenticate(name, token string) (*Principal, error) {
 	return principal, nil
 }
 
-// ErrUnverifiedToken refuses a request for rows, status or admin access while Guard.MayLackRevocation is true.
+// ErrUnverifiedToken refuses a request for rows, status or admin access on a node that cannot verify its token.
 var ErrUnverifiedToken = errors.New("the node awaits the cluster's settings, so the token may have been revoked; pass --identity-dir in its place")
 
 // CheckTokenIsCurrent returns ErrUnverifiedToken if principal has a token that the node cannot verify. g may be nil.
@@ -128,6 +130,19 @@ func (g *Guard) CheckTokenIsCurrent(principal *Principal) error {
 		return ErrUnverifiedToken
 	}
 	return nil
+}
+
+// CheckAdminIsCurrent is CheckTokenIsCurrent for admin access, which also ends with the node's settings. The status
+// of such a node stays readable. g may be nil.
+func (g *Guard) CheckAdminIsCurrent(principal *Principal) error {
+	if principal.HasToken() && g.refusesAdminTokens() {
+		return ErrUnverifiedToken
+	}
+	return nil
+}
+
+func (g *Guard) refusesAdminTokens() bool {
+	return g.mayLackRevocation() || g.HasExpiredSettings != nil && g.HasExpiredSettings()
 }
 
 func (g *Guard) mayLackRevocation() bool { return g.MayLackRevocation != nil && g.MayLackRevocation() }

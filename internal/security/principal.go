@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -57,6 +58,16 @@ func (p *Principal) GetName() string {
 		return ""
 	}
 	return p.credential.Name
+}
+
+// DeriveIssuers returns the Credential.Issuers of one that p adds to credentialsVersion.
+func (p *Principal) DeriveIssuers(credentialsVersion uint64) map[string]uint64 {
+	if !p.HasToken() {
+		return nil
+	}
+	issuers := map[string]uint64{p.credential.TokenHash: credentialsVersion}
+	maps.Copy(issuers, p.credential.Issuers)
+	return issuers
 }
 
 // AfterRevocation calls disconnect on its own goroutine once the credential is revoked, unless stop was called.

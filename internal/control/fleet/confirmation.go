@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"syscall"
@@ -62,6 +63,13 @@ func (f *Fleet) waitUntilInForce(ctx context.Context, change *settings.Change) e
 		removedNodes = listRemovedNodes(ctx, document)
 	}
 	suspendedNodes, silentNodes := sendNotices(ctx, document, pendingNodes, removedNodes)
+	for _, member := range silentNodes {
+		// Only a cache answers under a configuration, but an admin token can export the rows of the other roles.
+		if member.Role == topology.RoleCache || change.RevokeCredential != "" {
+			pendingNodes = append(pendingNodes, PendingNode{Node: member, Reason: fmt.Sprintf(
+				"removed and not reached; if it no longer runs, declare that with `freshpath topology forget %s`", member.Name)})
+		}
+	}
 	if len(suspendedNodes) > 0 {
 		f.printLine("removed but still running, and serving no client without this change: %s",
 			formatNames(suspendedNodes))
@@ -70,16 +78,12 @@ func (f *Fleet) waitUntilInForce(ctx context.Context, change *settings.Change) e
 	if change.ConfigText != nil && !watch.Sleep(ctx, leaseDelay) {
 		return context.Cause(ctx)
 	}
-	for mayWaitForFence && len(pendingNodes)+len(silentNodes) > 0 && oldLimits.computeRemainder() > 0 {
+	for mayWaitForFence && len(pendingNodes) > 0 && oldLimits.computeRemainder() > 0 {
 		if !watch.Sleep(ctx, oldLimits.computeRemainder()) {
 			return context.Cause(ctx)
 		}
 	}
 	hasPassed := isFenced && oldLimits.computeRemainder() <= 0
-	if len(silentNodes) > 0 && !hasPassed {
-		f.printLine("removed and not reached; if they still run, the change is pending on them for up to %s: %s",
-			oldLimits.formatRemainder(), formatNames(silentNodes))
-	}
 	switch listing := formatPendingNodes(pendingNodes); {
 	case len(pendingNodes) == 0:
 	case hasPassed:
@@ -99,7 +103,13 @@ func listRemovedNodes(ctx context.Context, document *settings.Document) []topolo
 	if wire.GetExpectedClusterID(ctx) == "" {
 		return nil
 	}
-	return document.RemovedNodes
+	return slices.DeleteFunc(slices.Clone(document.RemovedNodes), func(member topology.Node) bool { return member.State == topology.StateStopped })
+}
+
+// showsAbsentNode reports whether err is an answer that no node of the cluster runs at an address.
+func showsAbsentNode(err error) bool {
+	lookupFailure, isLookupFailure := errors.AsType[*net.DNSError](err)
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, wire.ErrClusterMismatch) || isLookupFailure && lookupFailure.IsNotFound
 }
 
 // sendNotices reaches the nodes that are cut off from the cluster, but not from its clients. It adds the effect to the
@@ -138,8 +148,7 @@ func sendNotices(
 		if isSuspended {
 			pending.Reason += ", and serves no client until then"
 		}
-		return isSuspended, err != nil && !errors.Is(err, syscall.ECONNREFUSED) &&
-			!errors.Is(err, wire.ErrClusterMismatch)
+		return isSuspended, err != nil && !showsAbsentNode(err)
 	}
 	var calls sync.WaitGroup
 	for i := range pendingNodes {

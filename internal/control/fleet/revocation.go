@@ -26,10 +26,10 @@ func (f *Fleet) RevokeCredential(ctx context.Context, name string) error {
 	// An older Document can have an earlier token under name, and can lack nodes.
 	document := fetchLatestDocument(ctx, f.Document, f.Document.Topology.ListAllNodes())
 	// The revoked hashes are for a name that the source has revoked before, and that some nodes still accept.
-	hashes := slices.Clone(document.RevokedHashes)
+	revocations := &settings.Revocations{Hashes: document.RevokedHashes, CredentialsVersion: max(document.CredentialsVersion, f.Document.CredentialsVersion)}
 	for _, credential := range slices.Concat(f.Document.Credentials, document.Credentials) {
 		if credential.Name == name {
-			hashes = append(hashes, credential.TokenHash)
+			revocations.NewHashes = append(revocations.NewHashes, credential.TokenHash)
 		}
 	}
 	nodes := document.Topology.ListAllNodes()
@@ -37,7 +37,7 @@ func (f *Fleet) RevokeCredential(ctx context.Context, name string) error {
 	var calls sync.WaitGroup
 	for i, member := range nodes {
 		calls.Go(func() {
-			if err := settings.SendRevocations(ctx, wire.TCP{}, member, hashes); errors.As(err, new(wire.RemoteError)) {
+			if err := settings.SendRevocations(ctx, wire.TCP{}, member, revocations); errors.As(err, new(wire.RemoteError)) {
 				pendingNodes[i] = PendingNode{Node: member, Reason: err.Error()}
 			} else if err != nil {
 				pendingNodes[i] = PendingNode{Node: member, Reason: node.DescribeFailure(err)}
@@ -46,7 +46,7 @@ func (f *Fleet) RevokeCredential(ctx context.Context, name string) error {
 	}
 	for _, member := range listRemovedNodes(ctx, document) {
 		// A removed node has usually been stopped.
-		calls.Go(func() { _ = settings.SendRevocations(ctx, wire.TCP{}, member, hashes) })
+		calls.Go(func() { _ = settings.SendRevocations(ctx, wire.TCP{}, member, revocations) })
 	}
 	calls.Wait()
 	pendingNodes = slices.DeleteFunc(pendingNodes, func(pending PendingNode) bool { return pending.Reason == "" })

@@ -91,7 +91,7 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 	routes.HandleFunc("GET /v1/settings", n.guardSettings(func(response http.ResponseWriter, request *http.Request) {
 		document := *n.settings.GetDocument()
 		document.Credentials = document.GetCredentials(n.env.Guard)
-		if caller := n.env.Guard.GetPrincipal(request.Context()); caller.CheckAdmin() != nil || n.env.Guard.CheckTokenIsCurrent(caller) != nil {
+		if caller := n.env.Guard.GetPrincipal(request.Context()); caller.CheckAdmin() != nil || n.env.Guard.CheckAdminIsCurrent(caller) != nil {
 			document.HideCredentials()
 		}
 		writeJSON(response, &document)

@@ -151,7 +151,7 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 		change.plan, err = a.planChange(current, next)
 		return err
 	}
-	next = markMovedTables(current, change.issueVersions(current, recordRemovals(current, next, guard), a.database.GetPosition(), guard))
+	next = markMovedTables(current, change.issueVersions(current, change.markStoppedNodes(current, recordRemovals(current, next, guard)), a.database.GetPosition(), guard))
 	next = a.store.recordEarlierLimit(current, next)
 	// A Change without effect is written too, because only a commit proves that this member still leads.
 	if err := a.writeRow(ctx, current, next); err != nil {

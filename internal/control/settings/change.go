@@ -41,6 +41,8 @@ type Change struct {
 	Drain    []string `json:"drain,omitempty"`
 	// Remove may name nodes that are already absent.
 	Remove []string `json:"remove,omitempty"`
+	// Stopped names removed nodes that no longer run, so that no later change waits for them.
+	Stopped []string `json:"stopped,omitempty"`
 	// RequiredActive names the nodes that the sender counts on to take over. Each must still be active.
 	RequiredActive []string             `json:"required_active,omitempty"`
 	AddCredential  *security.Credential `json:"add_credential,omitempty"`

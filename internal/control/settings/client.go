@@ -164,8 +164,8 @@ func SendNotice(ctx context.Context, network wire.Network, node topology.Node, n
 
 // SendRevocations returns nil once node refuses the tokens with hashes, also after a restart. It needs the node
 // identity, and no source. The node passes the revocations on, until the source has stored them.
-func SendRevocations(ctx context.Context, network wire.Network, node topology.Node, hashes []string) error {
-	_, err := callNodeBriefly(ctx, security.GetAccess(ctx).NewEndpoint(network), node, methodRevoke, appendHashes(nil, hashes))
+func SendRevocations(ctx context.Context, network wire.Network, node topology.Node, revocations *Revocations) error {
+	_, err := callNodeBriefly(ctx, security.GetAccess(ctx).NewEndpoint(network), node, methodRevoke, revocations.encode())
 	return err
 }
 

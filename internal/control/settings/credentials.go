@@ -34,7 +34,9 @@ func (c *Change) applyCredentials(current *Document, guard *security.Guard, call
 	if c.AddCredential != nil {
 		configuration, err := current.ParseConfig()
 		if err == nil {
-			credentials, err = security.AddCredential(credentials, *c.AddCredential, configuration)
+			added := *c.AddCredential
+			added.Issuers = caller.DeriveIssuers(current.CredentialsVersion)
+			credentials, err = security.AddCredential(credentials, added, configuration)
 		}
 		if err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -82,17 +84,41 @@ func (s *Store) updatePendingRevocationsLocked(addedHashes []string) error {
 	return nil
 }
 
+// Revocations is the request of methodRevoke.
+type Revocations struct {
+	// Hashes are those of the tokens that the source has revoked, as far as the sender knows, and NewHashes of the others.
+	Hashes, NewHashes []string
+	// CredentialsVersion is the latest that the sender has found.
+	CredentialsVersion uint64
+}
+
+// The optional fields of methodRevoke.
+const (
+	tagIssuers codec.Tag = 1 + iota
+	tagCredentialsVersion
+)
+
+func (r *Revocations) encode() []byte {
+	buffer := codec.AppendBytes(nil, strings.Join(slices.Concat(r.Hashes, r.NewHashes), " "))
+	buffer = codec.AppendBytesField(buffer, tagIssuers, strings.Join(r.NewHashes, " "))
+	return codec.EndFields(codec.AppendUintField(buffer, tagCredentialsVersion, r.CredentialsVersion))
+}
+
 // serveRevocations refuses a caller with a token, whose own revocation only the source can rule out.
 func (s *Store) serveRevocations(ctx context.Context, payload []byte) error {
 	if !s.env.Guard.GetPrincipal(ctx).IsNode() {
 		return errors.New("a revocation without the source needs the node identity of a secured cluster")
 	}
 	decoder := codec.NewDecoder(payload)
-	hashes := readHashes(&decoder)
+	hashes, fields := strings.Fields(decoder.ReadString()), decoder.ReadFields()
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	return s.addPendingRevocations(hashes)
+	var err error
+	if issuers := strings.Fields(fields.GetString(tagIssuers)); len(issuers) > 0 {
+		err = s.addRevokedIssuers(issuers, fields.GetUint(tagCredentialsVersion))
+	}
+	return cmp.Or(s.addPendingRevocations(hashes), err)
 }
 
 // listUnrevoked returns the distinct hashes, in order, that d does not list as revoked.

@@ -36,6 +36,22 @@ func recordRemovals(current, next *Document, guard *security.Guard) *Document {
 	return &recorded
 }
 
+// markStoppedNodes returns next with the removed nodes that c declares stopped.
+func (c *Change) markStoppedNodes(current, next *Document) *Document {
+	if len(c.Stopped) == 0 {
+		return next
+	}
+	marked := *next
+	marked.RemovedNodes = slices.Clone(next.RemovedNodes)
+	for i := range marked.RemovedNodes {
+		if node := &marked.RemovedNodes[i]; slices.Contains(c.Stopped, node.Name) && node.State != topology.StateStopped {
+			node.State, marked.Topology = topology.StateStopped, next.Topology.Clone()
+			marked.Topology.Version = max(next.Topology.Version, current.Topology.Version+1)
+		}
+	}
+	return &marked
+}
+
 func hasToken(credentials []security.Credential, hash string) bool {
 	return slices.ContainsFunc(credentials, func(credential security.Credential) bool { return credential.TokenHash == hash })
 }

@@ -1,12 +1,17 @@
 package settings
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
@@ -44,6 +49,74 @@ func TestPendingRevocationOutlastsARebootAndLaterCredentials(t *testing.T) {
 	store = startStore()
 	store.recordComparison(0, true)
 	require.Empty(t, startStore().getPendingRevocations())
+}
+
+func TestRevocationWithoutTheSourceEndsWhatItsTokenAddsLater(t *testing.T) {
+	leaderGuard, admin := testenv.NewGuard(t)
+	document, tokens := newVersionedDocument(1, 1, ""), map[string]string{"admin": admin.Token}
+	addCredential := func(issuerName, name string) security.Credential {
+		leaderGuard.SetCredentials(document.GetCredentials(leaderGuard))
+		issuer, err := leaderGuard.Authenticate("", tokens[issuerName])
+		require.NoError(t, err)
+		added := security.Credential{Name: name, IsAdmin: true}
+		tokens[name] = added.GenerateToken()
+		document, err = (&Change{AddCredential: &added}).applyCredentials(document, leaderGuard, issuer)
+		require.NoError(t, err)
+		return added
+	}
+	disk := vfs.NewMem()
+	startStore := func() *Store {
+		env := testenv.New(t, simnet.New(), document.Topology, "cache-0", config.Default())
+		env.FileSystem = disk
+		env.Guard, _ = testenv.NewGuard(t)
+		store := NewStore(env, nil)
+		require.NoError(t, store.Adopt(document))
+		return store
+	}
+	leaked := addCredential("admin", "leaked")
+	// The node lacks a credential from before the revocation, which must stay.
+	store := startStore()
+	addCredential("leaked", "earlier")
+	require.NoError(t, store.addRevokedIssuers([]string{leaked.TokenHash}, document.CredentialsVersion))
+	child := addCredential("leaked", "child")
+	addCredential("child", "grandchild")
+	addCredential("earlier", "unrelated")
+	document = document.revokeTokens([]string{leaked.TokenHash, child.TokenHash}, leaderGuard)
+
+	store = startStore()
+	var acceptedNames []string
+	for name, token := range tokens {
+		if _, err := store.env.Guard.Authenticate("", token); err == nil {
+			acceptedNames = append(acceptedNames, name)
+		}
+	}
+	require.ElementsMatch(t, []string{"admin", "earlier", "unrelated"}, acceptedNames)
+	require.Len(t, document.revokeTokens(store.getPendingRevocations(), leaderGuard).Credentials, len(acceptedNames))
+}
+
+func TestNodeWithExpiredSettingsRefusesAnAdminToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		document := newVersionedDocument(1, 1, "")
+		env := testenv.New(t, simnet.New(), document.Topology, "cache-0", config.Default())
+		guard, admin := testenv.NewGuard(t)
+		env.Guard = guard
+		store := NewStore(env, nil)
+		require.NoError(t, store.Adopt(document))
+		requestRoute := func(path string) (statusCode int) {
+			request, response := httptest.NewRequest(http.MethodGet, "https://node"+path, nil), httptest.NewRecorder()
+			request.Header.Set("Authorization", "Bearer "+admin.Token)
+			guard.WrapHandler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(response, request)
+			return response.Code
+		}
+		store.recordRowComparison(freshness.NewMoment(env.Clock.Now()))
+		time.Sleep(env.Config.Load().ComputeMaxAnswerAge() / 2)
+		require.Equal(t, http.StatusOK, requestRoute("/debug/pprof/"))
+		time.Sleep(env.Config.Load().ComputeMaxAnswerAge())
+		require.Equal(t, http.StatusServiceUnavailable, requestRoute("/debug/pprof/"))
+		require.Equal(t, http.StatusOK, requestRoute("/v1/status"))
+		store.recordRowComparison(freshness.NewMoment(env.Clock.Now()))
+		require.Equal(t, http.StatusOK, requestRoute("/debug/pprof/"))
+	})
 }
 
 func TestGrantAllowsOnlyItsOwnNotice(t *testing.T) {

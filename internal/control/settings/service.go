@@ -30,7 +30,7 @@ const (
 	methodNotice
 	// methodGrant is empty, and returns a grant for methodNotice and the compressed Document that it is signed for.
 	methodGrant
-	// methodRevoke carries the hashes of tokens, and returns nothing once the node has saved their revocation.
+	// methodRevoke carries Revocations, and returns nothing once the node has saved them.
 	methodRevoke
 	// methodPrepare carries Plan.Compressed to a view builder, and returns a Preparation in JSON.
 	methodPrepare
@@ -93,7 +93,7 @@ func (s *Service) Register() {
 func (s *Service) serveCall(ctx context.Context, caller wire.Hello, dialedVersion freshness.CommitIndex, call wire.Call) ([]byte, error) {
 	// An Authority checks the caller against the row, and a notice grants nothing.
 	if guard := s.Store.env.Guard; call.Method != methodChange && call.Method != methodNotice {
-		if err := guard.CheckTokenIsCurrent(guard.GetPrincipal(ctx)); err != nil {
+		if err := guard.CheckAdminIsCurrent(guard.GetPrincipal(ctx)); err != nil {
 			return nil, err
 		}
 	}

@@ -77,6 +77,8 @@ type Store struct {
 	mutex              diskMutex
 	evidence           evidence
 	savedPendingHashes []string
+	// revokedIssuers are those of issuersFileName.
+	revokedIssuers map[string]uint64
 	// startedAt is the node's start, or its latest suspension.
 	startedAt clock.Time
 }
@@ -122,8 +124,10 @@ func NewStore(env *environment.Environment, forcedTopology *topology.Map) *Store
 	s.saved.Store(first)
 	s.pendingHashes.Store(new([]string))
 	s.loadPendingRevocations()
+	s.loadRevokedIssuers()
 	if env.Guard != nil {
 		env.Guard.MayLackRevocation = func() bool { return env.AwaitsSettings.Load() && !env.GetSettings().IncludesConfirmed }
+		env.Guard.HasExpiredSettings = func() bool { return env.HasExpiredSettings(0) }
 	}
 	return s
 }
@@ -176,7 +180,7 @@ func (s *Store) adopt(offered *revision, isAuthoritative bool) error {
 	if reflect.DeepEqual(next, offered.Document) {
 		adopted.getCompressed, adopted.getDigest = offered.getCompressed, offered.getDigest
 	}
-	_ = s.updatePendingRevocationsLocked(nil) // The next comparison repeats a failed save.
+	_ = s.updatePendingRevocationsLocked(s.listIssuedHashesLocked(next)) // The next comparison repeats a failed save.
 	s.raiseEvidenceLocked(next.GetVersions())
 	// A slow disk must not keep the change from this node and those below it for freshness.SettingsGrace.
 	s.publish(previous.Document, adopted, configuration)

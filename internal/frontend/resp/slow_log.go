@@ -56,7 +56,7 @@ func (w *replyWriter) recordReads(j *job, firstCommand int, now clock.Time) {
 
 // checkAdmin guards the slow log, which holds the keys of every path.
 func (c *connection) checkAdmin() error {
-	return cmp.Or(c.principal.CheckAdmin(), c.server.env.Guard.CheckTokenIsCurrent(c.principal))
+	return cmp.Or(c.principal.CheckAdmin(), c.server.env.Guard.CheckAdminIsCurrent(c.principal))
 }
 
 func executeSlowLog(c *connection, arguments [][]byte) error {

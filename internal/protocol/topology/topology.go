@@ -32,6 +32,8 @@ const (
 	StateJoining State = "joining"
 	// StateDrained lasts until an operator activates or removes the node.
 	StateDrained State = "drained"
+	// StateStopped is that of a removed node which an operator has declared stopped. No Map has it.
+	StateStopped State = "stopped"
 )
 
 // HeadCount is the number of head replicas that a region without gateways is given.
