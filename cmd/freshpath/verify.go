@@ -7,15 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
-	"net/http"
 	"os"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/betterfield/freshpath/internal/control/verify"
 )
@@ -30,7 +27,7 @@ type verifyCommand struct {
 	Rate           int           `default:"2000" help:"Rows read per second, from all caches together." placeholder:"N"`
 	MaxMemory      string        `default:"256MiB" help:"Size of the sampled rows of all tables." placeholder:"SIZE"`
 	CanaryTable    string        `help:"Write one row of this table 10 times a second. Without it, nothing is written." placeholder:"TABLE"`
-	MetricsAddress string        `help:"Serve /metrics here, without TLS or authentication." placeholder:"HOST:PORT"`
+	MetricsAddress string        `help:"Serve /metrics here. Beyond loopback that needs --identity-dir, and callers need TLS and a credential." placeholder:"HOST:PORT"`
 	maxMemoryBytes uint64
 }
 
@@ -47,22 +44,18 @@ func (c *verifyCommand) Validate() (err error) {
 	return nil
 }
 
-func (c *verifyCommand) Run(ctx context.Context) error {
+func (c *verifyCommand) Run(ctx context.Context, access *accessFlags) error {
 	document, err := c.fetchDocument(ctx)
 	if err != nil {
 		return err
 	}
 	registry := prometheus.NewRegistry()
 	if c.MetricsAddress != "" {
-		listener, err := net.Listen("tcp", c.MetricsAddress)
+		stop, err := c.serveMetrics(ctx, access.IdentityDir, document, registry)
 		if err != nil {
 			return fmt.Errorf("--metrics-address=%s: %w", c.MetricsAddress, err)
 		}
-		routes := http.NewServeMux()
-		routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-		server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second}
-		defer func() { _ = server.Close() }()
-		go func() { _ = server.Serve(listener) }()
+		defer stop()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
