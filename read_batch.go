@@ -27,7 +27,9 @@ type readState struct {
 	routes *client.RouteTable
 	// localIndexes are the items that the local cache answered.
 	localIndexes []int
-	startedAt    clock.Time
+	// ownMoments are those of the items before the keys of several caches get a common one. It is empty otherwise.
+	ownMoments []freshness.Moment
+	startedAt  clock.Time
 	// ownsValues says that the values stay in the memory of groups, and do not pass to the caller.
 	ownsValues        bool
 	neededSecondRound bool
@@ -231,6 +233,10 @@ func (s *Session) finishRead(ctx context.Context, state *readState, keys []strin
 		} else {
 			results[i].setValue(answer)
 			results[i].setLabel(answer, status, age, measuredAt)
+			if len(state.ownMoments) > 0 {
+				// A cache's limits last only as long as its own watermark. It can lack a tighter budget that the others have.
+				results[i].TTL = min(results[i].TTL, answer.Limits.ComputeTTL(status, state.ownMoments[i].ComputeAge(now)))
+			}
 			results[i].NeededSecondRound = state.neededSecondRound
 		}
 		answer.Value = nil
@@ -246,6 +252,11 @@ func (c *Client) readClocks() (measuredAt time.Time, now clock.Time) {
 
 // completeSnapshots gives each group of the batch one as-of, or refuses it.
 func (c *Client) completeSnapshots(ctx context.Context, state *readState) {
+	if state.ownMoments = state.ownMoments[:0]; len(state.groups)+len(state.localIndexes) > 1 {
+		for i := range state.batch.Items {
+			state.ownMoments = append(state.ownMoments, state.batch.Items[i].Moment)
+		}
+	}
 	roundCount := lookup.CompleteSnapshots(&state.batch, c.clock, func(pinned *lookup.Batch) {
 		if pinned.Timeout = c.options.ReadTimeout - c.clock.Now().Sub(state.startedAt); pinned.Timeout > 0 && ctx.Err() == nil {
 			c.readPinned(ctx, pinned)

@@ -62,6 +62,23 @@ func TestTableHasOneAsOfAcrossCaches(t *testing.T) {
 	}
 }
 
+func TestSnapshotDoesNotExtendTheTTLOfALaggingCache(t *testing.T) {
+	const lag, oldBudget = 20 * time.Second, time.Minute
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.update(func() {
+			cluster.editAnswer = func(cacheName string, _ *lookup.Batch, item *lookup.Item) {
+				if cacheName == "a" {
+					item.Moment, item.Limits.Budget = item.Moment-freshness.Moment(lag), oldBudget
+				}
+			}
+		})
+		results, err := client.NewSession().GetMany(t.Context(), pricesOnTwoCaches)
+		require.NoError(t, err)
+		require.Less(t, results[0].Age, lag)
+		require.InDelta(t, oldBudget-lag, results[0].TTL, float64(time.Second))
+	})
+}
+
 func TestWithSnapshotJoinsTables(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
 		cluster.setPositions(map[string]freshness.CommitIndex{"a": 15, "b": 25}, 25)

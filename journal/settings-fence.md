@@ -30,7 +30,6 @@ The first guess for the pending time was the limit of the replaced configuration
 - The notices of the commands. With the default `max_stale` of 24 h, the fence alone would leave a cut-off cache that clients reach on an old budget or token for a day.
 - The wait for settings at a start. An old disk and an isolated replica agree on an old version.
 - A removed node whose address is silent [fails the command](bugs/revocation-succeeds-beside-removed-cache.md), until an operator declares it stopped.
-- While a change is pending, a snapshot across caches can give a key of an unconfirmed cache the younger age of another key, with a TTL from the old budget.
 
 ## Evidence and cost
 
