@@ -209,7 +209,7 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 		// An attempt that is denied now is considered again with a bounded backoff.
 		h.hedgeAt = elapsed + min(elapsed, hedgeDialDelay/2) + max(h.options.HedgeDelay, time.Millisecond)
 		if latest.isOpen && isOverdue {
-			latest.peer.recordOverdueRead(runningTime)
+			latest.peer.recordOverdueRead(runningTime, h.pool.selectBudget(h.options).retries)
 		}
 	}
 	if h.isRefused || h.replyCount >= h.options.MaxReplies || latest.mayReply() && !isOverdue {

@@ -51,8 +51,9 @@ func (p *Peer) recordWin() {
 }
 
 // recordOverdueRead pings for a sample of the reads, because a ping for each would add to an overload.
-func (p *Peer) recordOverdueRead(elapsed time.Duration) {
-	if p.overdueCount.Add(1)%requestsPerRetry == 0 || elapsed >= 2*maxBacklogAllowance {
+// While the other peers are late too, only a timeout causes one.
+func (p *Peer) recordOverdueRead(elapsed time.Duration, budget *RetryBudget) {
+	if (p.overdueCount.Add(1)%requestsPerRetry == 0 || elapsed >= 2*maxBacklogAllowance) && !budget.hasLostLateAttempts() {
 		p.ReportOverdue()
 	}
 }

@@ -218,7 +218,7 @@ func (r *Read) postponeAlarm() time.Duration {
 	ownDelay := elapsed - r.pool.discountStalls(elapsed)
 	isOverdue := ownDelay == 0 || elapsed-ownDelay >= r.request.AlarmDelay
 	if isOverdue {
-		r.peer.recordOverdueRead(elapsed - ownDelay)
+		r.peer.recordOverdueRead(elapsed-ownDelay, r.pool.selectBudget(r.options).retries)
 	}
 	if r.isAbandoned.Load() || r.ctx.Err() != nil || elapsed >= r.timeout {
 		return 0

@@ -86,6 +86,14 @@ func (b *RetryBudget) RefundAttempt() {
 	b.debt = max(0, b.debt-attemptCost)
 }
 
+// hasLostLateAttempts reports whether the debt is beyond what early hedges and a few others reach.
+func (b *RetryBudget) hasLostLateAttempts() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.creditReplies()
+	return b.debt > (1+hedgeLimit.maxDebt)/2
+}
+
 func (b *RetryBudget) admitAttempt(limit attemptLimit) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
