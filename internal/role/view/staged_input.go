@@ -83,6 +83,9 @@ func (s *stagingSink) ApplySegment(segment change.Segment) (err error) {
 		} else if table, isStatus := keyspace.CutTableStatusKey(next.Key); isStatus {
 			output, copiedLength = append(output, segment.Changes[copiedLength:start]...), start
 			output, err = s.followStatus(output, string(table), &next)
+		} else if table := keyspace.GetTable(next.Key); len(s.staged[string(table)]) > 0 {
+			// A load without staging has replaced the staged one, and this row may have a held value.
+			delete(s.staged, string(table))
 		}
 	}
 	if err != nil {

@@ -1,12 +1,15 @@
 package view
 
 import (
+	"log/slog"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
@@ -52,4 +55,24 @@ func TestSwitchAppliesTheLastValueOfEachKey(t *testing.T) {
 		AppendDelete(3, b).AppendSet(4, c, c)
 	require.Equal(t, change.Batch(nil).AppendSet(9, a, b).AppendDelete(9, b).AppendSet(9, c, c),
 		appendLastChanges(nil, held, 9))
+}
+
+func TestSwitchDoesNotApplyRowsOfAnAbandonedLoad(t *testing.T) {
+	table := viewlang.Table{From: "prices", KeyLiterals: []string{"price:", ""}}
+	table.KeyColumns = []viewlang.Column{{Name: "id", Type: "integer"}}
+	cfg, err := config.ParseTyped("test.yaml", []byte(`
+paths: {prices: {tables: [price, total], budget: 5s}}
+postgres: {tables: [{from: prices, key: "price:id"}]}
+views: {total: {from: "price:<id>", key: "total:all", aggregate: {n: count()}}}`),
+		config.Typing{Tables: map[string]viewlang.Table{"price": table}})
+	require.NoError(t, err)
+	metrics := newViewMetrics(prometheus.NewRegistry(), slog.New(slog.DiscardHandler), "total")
+	sink := &stagingSink{
+		dataset: newDataset(cfg.FindTable([]byte("total")).View, keyspace.AllSlots, metrics),
+		staged:  map[string]change.Batch{"price": nil},
+	}
+	key, stagedDelete := []byte("price:1"), tablestatus.StagedRow{Previous: tablestatus.Row{Value: []byte("{}"), IsFound: true}}
+	changes := change.Batch(nil).AppendSet(1, key, stagedDelete.AppendTo(nil)).AppendSet(2, key, []byte("{}")).
+		AppendSet(3, keyspace.AppendTableStatusKey(nil, "price"), (&tablestatus.Status{SwitchIndex: 3}).Encode())
+	require.Equal(t, rebuildError{index: 3}, sink.ApplySegment(change.Segment{Through: 3, Changes: changes}))
 }
