@@ -71,6 +71,8 @@ type Table struct {
 	ExposedPaths []*Path
 	// hasMappedKeys says that the source is PostgreSQL.
 	hasMappedKeys bool
+	// keyLiterals are those of the PostgresTable of a base table.
+	keyLiterals []string
 }
 
 // CheckKey returns an error that wraps ErrInvalidKey if no SQL row can give t a row with key. On the embedded source

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 // IsOrdered reports whether t is a view with order_by.
@@ -21,7 +22,20 @@ func (t *Table) CheckPrefix(prefix []byte) error {
 	case t.IsOrdered() && t.hasMappedKeys:
 		return t.CheckKey(bytes.TrimSuffix(keyspace.AppendPrintableKey(nil, prefix), []byte("|")))
 	}
+	if standIn := t.FindStandInPrefix(prefix); standIn != nil && keyspace.GetPartitionPrefix(standIn) == nil {
+		maxLength, _ := keyformat.ComputeStandInLengths(t.keyLiterals)
+		return fmt.Errorf("%w: prefix=%.80q has a column above the limit of %d bytes before the end of its hash tag",
+			ErrInvalidKey, prefix, maxLength)
+	}
 	return t.CheckKeyStart(prefix)
+}
+
+// FindStandInPrefix is keyformat.FindStandInPrefix for a SQL table, and nil for any other.
+func (t *Table) FindStandInPrefix(prefix []byte) []byte {
+	if t.keyLiterals == nil {
+		return nil
+	}
+	return keyformat.FindStandInPrefix(t.keyLiterals, prefix)
 }
 
 // CheckKeyStart is CheckKey for every key that starts with prefix.

@@ -10,8 +10,14 @@ import (
 	"github.com/betterfield/freshpath/internal/viewlang/migration"
 )
 
-// buildBaseSchemas sets the Schema of each base table.
+// buildBaseSchemas sets the Schema and the keyLiterals of each base table.
 func (b *builder) buildBaseSchemas() {
+	for i := 0; b.config.Postgres != nil && i < len(b.config.Postgres.Tables); i++ {
+		mapping := &b.config.Postgres.Tables[i]
+		if table := b.findTable(mapping.GetName()); table != nil {
+			table.keyLiterals = mapping.KeyLiterals
+		}
+	}
 	for _, table := range b.config.Tables {
 		table.hasMappedKeys = b.config.Postgres != nil
 		switch recorded, isRecorded := b.config.Typing.Tables[table.Name]; {

@@ -155,10 +155,13 @@ func (p *pendingRead) finishPart() {
 			mixed = append(mixed, items)
 		}
 	}
-	if len(mixed) == 0 {
-		p.complete()
-	} else {
+	switch {
+	case len(mixed) > 0:
 		p.startSecondRounds(mixed)
+	case p.needsStandInCheck():
+		p.cache.startWork(p.checkStandIns)
+	default:
+		p.complete()
 	}
 }
 

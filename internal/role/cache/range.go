@@ -28,6 +28,9 @@ func (c *Cache) readResidentPages(r *readState) bool {
 			} else {
 				isComplete = r.readPage(item) && isComplete
 				isOversize = item.Code == lookup.CodeTooLarge
+				if r.layout.findStandInPrefix(item) != nil {
+					item.Answer, isComplete = lookup.Answer{}, false
+				}
 			}
 		}
 	}

@@ -154,7 +154,11 @@ func resolveTarget(route *tableRoute, target rowwatch.Target) (_ watchTarget, st
 		table := paging.Table{IsOrdered: route.IsOrdered()}
 		resolved.storedKey = table.AppendStoredPrefix(nil, target.Key)
 		resolved.key = table.AppendKeyPrefix(nil, resolved.storedKey)
-		return resolved, [][]byte{resolved.storedKey}, route.CheckPrefix(resolved.storedKey)
+		streamKeys = [][]byte{resolved.storedKey}
+		if standIn := route.FindStandInPrefix(resolved.storedKey); standIn != nil {
+			streamKeys = append(streamKeys, standIn)
+		}
+		return resolved, streamKeys, route.CheckPrefix(resolved.storedKey)
 	default:
 		return resolved, [][]byte{target.Key}, route.CheckKeyRead()
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/store/storage"
 )
@@ -43,8 +44,11 @@ func (l *changeLog) resolvePartialRow(store *storage.Store, index freshness.Comm
 	}
 	format := l.formats[row.formatIndex]
 	if previous != nil && !isRowFailure(previous) {
-		return format.EncodeValue(key, row.fields, previous), nil
-	} else if len(format.Columns) > len(l.table.Shape.Columns) {
+		if value := format.EncodeValue(key, row.fields, previous); !bytes.Equal(value, catalog.IncompleteValue) {
+			return value, nil
+		}
+	}
+	if len(format.Columns) > len(l.table.Shape.Columns) {
 		// A repair would omit the new column.
 		l.problem = "an update omitted a TOAST value of table " + format.From + " as a column was added"
 	}
@@ -76,7 +80,9 @@ func (l *changeLog) readSource(store *storage.Store, row *partialRow) (value []b
 		return nil, nil, err
 	}
 	incomplete, err = readIncompleteRow(store, row.sourceKey, value)
-	return value, incomplete, err
+	// A rewrite of the table's file can turn the default of an added column into a TOAST value.
+	added := tablestatus.Status{AddedFields: l.table.start.AddedFields}
+	return added.ResolveRow(tablestatus.Row{Value: value, Version: version}).Value, incomplete, err
 }
 
 // getIncompleteRow returns nil unless the resolved value of the entry with number is incomplete.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 func TestParseStandbyNames(t *testing.T) {
@@ -46,7 +47,7 @@ func FuzzKeysOfDistinctRowsDiffer(f *testing.F) {
 		key, err := table.AppendKey(nil, []Field{{Text: []byte(store)}, {Text: []byte(sku)}})
 		otherKey, otherErr := table.AppendKey(nil, []Field{{Text: []byte(otherStore)}, {Text: []byte(otherSKU)}})
 		require.LessOrEqual(t, len(key), keyspace.MaxKeyBytes)
-		if err == nil && bytes.IndexByte(key, longKeySeparator) < 0 {
+		if err == nil && bytes.IndexByte(key, keyformat.StandInSeparator) < 0 {
 			require.Equal(t, []string{store, sku}, table.SplitKey(string(key)))
 		}
 		if err == nil && otherErr == nil {

@@ -23,11 +23,10 @@ import (
 // hstoreOID stands for the type of the hstore extension, whose own OID differs between databases.
 const hstoreOID = 1
 
-// longKeySeparator precedes the hash in the stand-in for a key that is too long. No text of PostgreSQL contains it.
-const longKeySeparator = 0
-
 // IncompleteValue is the value of a row whose update omitted a TOAST value that the previous value lacks too.
 var IncompleteValue = lookup.EncodeRowFailure("an update omitted an unchanged TOAST value, so the row is being read again")
+
+var errUnknownField = errors.New("the previous value lacks an unchanged field")
 
 var typeMaps = sync.Pool{New: func() any { return pgtype.NewMap() }}
 
@@ -93,16 +92,15 @@ func (f *RowFormat) AppendKey(buffer []byte, row []Field) ([]byte, error) {
 
 // shortenKey cuts each long column, so that the key still matches the patterns of views.
 func (f *RowFormat) shortenKey(buffer []byte, row []Field, hash [sha256.Size]byte) ([]byte, error) {
-	const maxEscapedBytes = len("%FF")
-	suffix := hex.AppendEncode([]byte{longKeySeparator}, hash[:16])
-	maxLength := (keyspace.MaxKeyBytes - len(strings.Join(f.KeyLiterals, ""))) / len(f.KeyIndexes) / maxEscapedBytes
-	if maxLength < len(suffix) {
+	suffix := hex.AppendEncode([]byte{keyformat.StandInSeparator}, hash[:keyformat.StandInHashBytes])
+	maxLength, keptLength := keyformat.ComputeStandInLengths(f.KeyLiterals)
+	if keptLength < 0 {
 		return nil, fmt.Errorf("a key of table %s exceeds the limit of %d bytes", f.From, keyspace.MaxKeyBytes)
 	}
 	row = slices.Clone(row)
 	for _, index := range f.KeyIndexes {
 		if text := row[index].Text; len(text) > maxLength {
-			row[index].Text = slices.Concat(text[:maxLength-len(suffix)], suffix)
+			row[index].Text = slices.Concat(text[:keptLength], suffix)
 		}
 	}
 	return f.AppendKey(buffer, row)
@@ -123,10 +121,10 @@ func (f *RowFormat) SplitKey(key string) (texts []string) {
 // EncodeValue returns the value of row, which has key, or a row failure. Unchanged fields are copied from previous, the
 // row's value before the update, which is nil if it is unknown. The result is nil if the single value column is NULL.
 func (f *RowFormat) EncodeValue(key []byte, row []Field, previous []byte) []byte {
-	capacity := 2
+	capacity, isStandIn := 2, bytes.IndexByte(key, keyformat.StandInSeparator) >= 0
 	for _, index := range f.ValueIndexes {
 		capacity += len(f.Columns[index].Name) + len(row[index].Text) + len(`"":":00",`)
-		if _, isFailure := lookup.DecodeRowFailure(previous); row[index].IsUnchanged && (previous == nil || isFailure) && bytes.IndexByte(key, longKeySeparator) < 0 {
+		if _, isFailure := lookup.DecodeRowFailure(previous); row[index].IsUnchanged && (previous == nil || isFailure) && !isStandIn {
 			return IncompleteValue
 		}
 	}
@@ -134,14 +132,16 @@ func (f *RowFormat) EncodeValue(key []byte, row []Field, previous []byte) []byte
 	switch first := f.ValueIndexes[0]; {
 	case f.IsSingleValue && row[first].Text == nil && !row[first].IsUnchanged:
 		return nil
-	case bytes.IndexByte(key, longKeySeparator) >= 0:
+	case isStandIn:
 		err = fmt.Errorf("its key exceeds the limit of %d bytes", keyspace.MaxKeyBytes)
 	case f.IsSingleValue:
 		value, err = appendSingleValue(value, &f.Columns[first], row[first], previous)
 	default:
 		value, err = f.appendObject(value, row, previous)
 	}
-	if len(value) > keyspace.MaxValueBytes {
+	if errors.Is(err, errUnknownField) {
+		return IncompleteValue
+	} else if len(value) > keyspace.MaxValueBytes {
 		err = fmt.Errorf("its value has length=%d, above the limit of %d bytes", len(value), keyspace.MaxValueBytes)
 	} else if _, isFailure := lookup.DecodeRowFailure(value); isFailure {
 		err = errors.New("its value starts with the bytes that mark a failed row")
@@ -174,7 +174,11 @@ func (f *RowFormat) appendObject(buffer []byte, row []Field, previous []byte) (_
 		column, field := &f.Columns[columnIndex], row[columnIndex]
 		buffer = append(appendString(buffer, []byte(column.Name)), ':')
 		if field.IsUnchanged {
-			buffer = append(buffer, gjson.GetBytes(previous, gjson.Escape(column.Name)).Raw...)
+			member := gjson.GetBytes(previous, gjson.Escape(column.Name))
+			if !member.Exists() {
+				return nil, errUnknownField
+			}
+			buffer = append(buffer, member.Raw...)
 		} else if buffer, err = appendField(buffer, column, field.Text); err != nil {
 			return nil, err
 		}
