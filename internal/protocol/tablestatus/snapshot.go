@@ -2,7 +2,7 @@ package tablestatus
 
 import (
 	"errors"
-	"reflect"
+	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -25,7 +25,7 @@ type resolvedSnapshot struct {
 func OpenResolvedSnapshot(dataset Dataset, filter change.Filter) (change.Snapshot, error) {
 	filter.ResolvesRows = false
 	for {
-		before, err := readStatuses(dataset, filter.Tables)
+		statuses, before, err := readStatuses(dataset, filter.Tables)
 		if err != nil {
 			return nil, err
 		}
@@ -33,27 +33,29 @@ func OpenResolvedSnapshot(dataset Dataset, filter change.Filter) (change.Snapsho
 		if err != nil {
 			return nil, err
 		}
-		after, err := readStatuses(dataset, filter.Tables)
-		if err == nil && reflect.DeepEqual(before, after) {
-			return &resolvedSnapshot{Snapshot: snapshot, statuses: before}, nil
+		// Equal values would not exclude a switch and its cleanup in between.
+		_, after, err := readStatuses(dataset, filter.Tables)
+		if err == nil && slices.Equal(before, after) {
+			return &resolvedSnapshot{Snapshot: snapshot, statuses: statuses}, nil
 		} else if err = errors.Join(err, snapshot.Close()); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// readStatuses returns the fields that Status.ResolveRow uses, for each of tables that has a status row.
-func readStatuses(dataset Dataset, tables []string) (map[string]*Status, error) {
+// readStatuses returns the status of each of tables that has one, and the versions of all.
+func readStatuses(dataset Dataset, tables []string) (_ map[string]*Status, versions []freshness.CommitIndex, _ error) {
 	statuses := map[string]*Status{}
 	for _, table := range tables {
 		encoded, version, err := dataset.Get(keyspace.AppendTableStatusKey(nil, table))
 		if err != nil {
-			return nil, err
-		} else if status := Decode(encoded); version != 0 {
-			statuses[table] = &Status{SwitchIndex: status.SwitchIndex, AddedFields: status.AddedFields}
+			return nil, nil, err
+		}
+		if versions = append(versions, version); version != 0 {
+			statuses[table] = new(Decode(encoded))
 		}
 	}
-	return statuses, nil
+	return statuses, versions, nil
 }
 
 func (s *resolvedSnapshot) ReadRows(maxBytes int) (change.Batch, error) {

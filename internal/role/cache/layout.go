@@ -206,7 +206,10 @@ func (c *Cache) addDataset(previous, next *layout, view *config.View, budget tim
 	}
 	var selected *dataset
 	for _, d := range previous.datasets {
-		if d.store == next.store && d.request.Dataset == request.Dataset && d.request.Definition == request.Definition && d.request.Filter.Slots == next.self.Slots {
+		// A node's own file can name another kind of source than the cluster's, and a generation depends on that.
+		hasSameSource := (previous.config.Postgres == nil) == (next.config.Postgres == nil)
+		if hasSameSource && d.store == next.store && d.request.Dataset == request.Dataset &&
+			d.request.Definition == request.Definition && d.request.Filter.Slots == next.self.Slots {
 			selected = d
 		}
 	}

@@ -30,10 +30,12 @@ type requestQueue struct {
 // QueueRead starts a read without blocking. If it cannot be sent, its Callback gets an error that wraps
 // ErrNotSent, possibly before QueueRead returns and under the connection's lock.
 func (c *Caller) QueueRead(request *ReadRequest) {
+	// Once it is pushed, request can be answered and reused.
+	payloadBytes := len(request.Payload)
 	for isPushed := false; !isPushed; isPushed = c.queue.newestRead.CompareAndSwap(request.next, request) {
 		request.next = c.queue.newestRead.Load()
 	}
-	c.scheduleRequest(len(request.Payload))
+	c.scheduleRequest(payloadBytes)
 }
 
 // startQueuedReadsLocked moves the queued reads to the call table and the output, oldest first.
