@@ -17,6 +17,7 @@ import (
 //
 // Replicate returns when the rows are loaded. ctx bounds only that wait. A prefix that exceeds Options.ReplicaBytes or
 // 32 MiB, or has a value of 64 KiB, is left to the caches, now with an error that matches ErrInvalid, or when it grows.
+// While a row has failed, so are the prefixes of its path and shard, and Replicate does not wait for the repair.
 func (c *Client) Replicate(ctx context.Context, prefixes []string) error {
 	return c.replicas.AddPrefixes(ctx, prefixes)
 }

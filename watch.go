@@ -171,7 +171,12 @@ func (w *sessionWatch) applyUpdate(update *rowwatch.Update, receivedAt clock.Tim
 		status, _ := step.Watermark.Classify(now, 0)
 		switch isLast := i == len(update.Steps)-1; {
 		case step.Watermark.State == lookup.StateRefused:
-			w.refusal = step.Watermark
+			if w.refusal = step.Watermark; RefusalCode(w.refusal.Code.String()) == RefusalRowFailed {
+				// No policy degrades a failed row, so the last State ends with its budget.
+				if w.watermark.Limits.MaxStale = 0; w.status == freshness.StatusDegraded && !w.yieldState() {
+					return false
+				}
+			}
 		case now.Sub(receivedAt) > maxStepDelay:
 			// The settings or the credential can have changed meanwhile. The next update follows at once.
 			w.watcher.Interval = time.Nanosecond

@@ -38,7 +38,7 @@ func (r *Replicas) computeInterval(budget time.Duration) time.Duration {
 // replicaStream keeps some replicas of one path at one index.
 type replicaStream struct {
 	owner *Replicas
-	// loaded is closed after the first complete load, or when no replica is left.
+	// loaded is closed after the first complete load, at a failed row, or when no replica is left.
 	loaded chan struct{}
 
 	// mutex makes each update atomic. The rows of all replicas are the state throughout the interval of watermark.
@@ -111,7 +111,8 @@ func (s *replicaStream) followWatch(markLoaded func()) error {
 		if err != nil || !isLoading && slices.ContainsFunc(s.replicas, isDropped) {
 			return err
 		}
-		if s.watermark.State == lookup.StateAnswered {
+		// The caches serve the other rows until a failed one is repaired, which may never happen.
+		if s.watermark.State == lookup.StateAnswered || update.GetLastWatermark().Code == lookup.CodeRowFailed {
 			markLoaded()
 		}
 	}

@@ -1,6 +1,7 @@
 """Watches of a mock cache."""
 
 import asyncio
+import json
 import unittest
 from contextlib import closing
 
@@ -30,4 +31,30 @@ class WatchTest(unittest.IsolatedAsyncioTestCase):
                 await asyncio.wait_for(was_probed.wait(), 20)
             finally:
                 waiter.cancel()
+                await watch.close()
+
+    async def test_failed_row_is_refused_and_not_degraded(self) -> None:
+        watermarks = [
+            {"status": "fresh", "as_of": 1, "age_ms": 0, "ttl_ms": 100, "held_ms": 0, "max_stale_ms": 3_600_000},
+            {"status": "refused", "refusal_code": "row_failed", "reason": "cents is a string"},
+        ]
+
+        async def serve_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with closing(writer):
+                await reader.read(4096)
+                writer.write(b"HTTP/1.0 200 OK\r\nFreshpath-Clock-Id: a\r\nFreshpath-Clock-Ms: 0\r\n\r\n")
+                for fields in watermarks:
+                    writer.write(f"event: watermark\ndata: {json.dumps(fields)}\n\n".encode())
+                await reader.read()
+
+        async with await asyncio.start_server(serve_request, "127.0.0.1") as server:
+            options = freshpath.HttpOptions([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"])
+            watch = Watch(options, [], 0, 0.004, lambda _: None)
+            try:
+                async with asyncio.timeout(20):
+                    await watch.wait_for_item()
+                    while not isinstance(item := watch.build_item(), freshpath.StaleError):
+                        await watch.wait_for_item()
+                self.assertEqual(item.code, freshpath.RefusalCode.ROW_FAILED)
+            finally:
                 await watch.close()

@@ -200,7 +200,10 @@ export class Watch {
   ): boolean {
     if (fields.status === "refused") {
       this.#refusal = new StaleError(fields.reason, fields.refusal_code);
-      if (!this.#latest) this.#announceNews();
+      // No policy degrades a failed row, so the last state ends with its budget.
+      const hasFailedRow = fields.refusal_code === "row_failed";
+      if (hasFailedRow) this.#latest?.forbidDegrading();
+      if (!this.#latest || (hasFailedRow && !this.#latest.measureLabel())) this.#announceNews();
       return false;
     }
     this.#latest = new Watermark(fields, stream, probes, this.maxDrift);

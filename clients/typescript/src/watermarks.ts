@@ -28,7 +28,7 @@ export class Watermark {
   readonly asOf: CommitIndex;
   /** Zero unless the cache has labeled it fresh. */
   readonly budgetMs: number;
-  readonly #maxStaleMs: number;
+  #maxStaleMs: number;
   readonly #measureAgeMs: () => number;
 
   /** fields are those of an event that has just arrived on stream. probes are oldest first. */
@@ -41,6 +41,10 @@ export class Watermark {
     this.budgetMs = fields.status === "fresh" ? fields.age_ms + fields.ttl_ms : 0;
     this.#maxStaleMs = fields.max_stale_ms ?? 0;
     this.#measureAgeMs = () => Math.ceil(origin.measureMs() / (1 - maxDrift) - heldMs / (1 + maxDrift) + fields.age_ms);
+  }
+
+  forbidDegrading(): void {
+    this.#maxStaleMs = 0;
   }
 
   /** Returns undefined if the state is now refused. */

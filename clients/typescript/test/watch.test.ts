@@ -69,6 +69,23 @@ await test("a slow reply causes a clock probe at once", { timeout: 20_000 }, asy
   await once(server, "probe");
 });
 
+await test("a failed row is refused, and not degraded", { timeout: 20_000 }, async (context) => {
+  const watermarks = [
+    { status: "fresh", as_of: 1, age_ms: 0, ttl_ms: 100, held_ms: 0, max_stale_ms: 3_600_000 },
+    { status: "refused", refusal_code: "row_failed", reason: "cents is a string" },
+  ];
+  const server = createHttpServer((_, response) => {
+    response.setHeader("Freshpath-Clock-Id", "a").setHeader("Freshpath-Clock-Ms", 0);
+    response.write(watermarks.map((fields) => `event: watermark\ndata: ${JSON.stringify(fields)}\n\n`).join(""));
+  }).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const watch = new Watch({ urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`] }, "key=a", 0, 0.004);
+  for await (const item of watch.iterateItems(() => undefined, context.signal)) {
+    if (item instanceof StaleError) return assert.equal(item.code, "row_failed");
+  }
+});
+
 function createSession(context: TestContext, urls: string[]): Promise<Session> {
   const redis = new Redis({ host: address.split(":")[0], port: Number(address.split(":")[1]), tls, password: token });
   context.after(() => redis.disconnect());

@@ -8,7 +8,7 @@ import random
 import threading
 import time
 from collections.abc import AsyncGenerator, Callable, Generator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 from urllib.parse import urlencode
 
@@ -127,6 +127,11 @@ class Watch:
             self._refusal = StaleError(fields["reason"], RefusalCode(fields["refusal_code"]))
             if self._latest is None:
                 self._has_news.set()
+            elif self._refusal.code == RefusalCode.ROW_FAILED and self._latest.max_stale_ms > 0:
+                # No policy degrades a failed row, so the last state ends with its budget.
+                self._latest = replace(self._latest, max_stale_ms=0)
+                if self._latest.measure_age_ms() > self._latest.budget_ms:
+                    self._has_news.set()
             return False
         self._latest = date_watermark(fields, stream, probes, self._max_drift)
         self._floor, self._refusal = self._latest.as_of, StaleError("no later watermark", RefusalCode.BUDGET_EXCEEDED)
