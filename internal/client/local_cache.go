@@ -23,8 +23,14 @@ type LocalCache struct {
 
 type localEntry struct {
 	answer lookup.Answer
-	// definition is that of the key's table when the answer was read.
-	definition string
+	// table is the key's table when the answer was read.
+	table *discovery.Table
+}
+
+// matchesTable reports whether table still has the entry's definition, and needs the same access.
+func (e *localEntry) matchesTable(table *discovery.Table) bool {
+	return e.table == table ||
+		e.table.Definition == table.Definition && e.table.Path == table.Path && slices.Equal(e.table.ExposedPaths, table.ExposedPaths)
 }
 
 // NewLocalCache returns an empty cache that holds at most maxBytes.
@@ -42,7 +48,7 @@ func (c *LocalCache) AnswerItem(
 	item *lookup.Item, key string, table *discovery.Table, batch *lookup.Batch, now clock.Time,
 ) bool {
 	entry, isFound := c.entries.GetIfPresent(key)
-	if !isFound || entry.answer.AsOf < item.Floor || entry.definition != table.Definition {
+	if !isFound || entry.answer.AsOf < item.Floor || !entry.matchesTable(table) {
 		return false
 	}
 	// Only a cache knows which of the written tables the view reads.
@@ -63,7 +69,7 @@ func (c *LocalCache) AnswerItem(
 func (c *LocalCache) StoreAnswer(key string, table *discovery.Table, answer lookup.Answer, now clock.Time) {
 	if status, _ := answer.Classify(now, RequestedReserve); status == freshness.StatusFresh {
 		answer.Value = slices.Clone(answer.Value)
-		c.entries.Set(strings.Clone(key), &localEntry{answer: answer, definition: table.Definition})
+		c.entries.Set(strings.Clone(key), &localEntry{answer: answer, table: table})
 	}
 }
 

@@ -157,7 +157,7 @@ func (c *Change) replaceConfig(previous, next *Document) error {
 	if err := checkConfigSyntax(after, next.GetClusterVersion()); err != nil || c.IsForced {
 		return err
 	}
-	return suggestForce(listConfigRisks(before, after, next.Topology))
+	return suggestForce(append(listConfigRisks(before, after, next.Topology), listAccessRisks(before, after, next.Credentials)...))
 }
 
 // checkConfigSyntax refuses a configuration that a binary whose newest version is clusterVersion cannot parse.

@@ -9,6 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 func suggestForce(risks []string) error {
@@ -39,6 +40,22 @@ func listConfigRisks(previous, next *config.Config, placement *topology.Map) (ri
 	for _, after := range next.Tables {
 		if after.View != nil && previous.FindTable([]byte(after.Name)) == nil && !placement.HasRole(topology.RoleView) {
 			risks = append(risks, fmt.Sprintf("view %s is new, and the topology has no view builder", after.Name))
+		}
+	}
+	return risks
+}
+
+// listAccessRisks names the new paths that credentials have kept from an earlier path of the same name.
+func listAccessRisks(previous, next *config.Config, credentials []security.Credential) (risks []string) {
+	for _, path := range next.Paths {
+		var names []string
+		for _, credential := range credentials {
+			if slices.Contains(credential.Read, path.Name) || slices.Contains(credential.Write, path.Name) {
+				names = append(names, credential.Name)
+			}
+		}
+		if len(names) > 0 && previous.FindPath(path.Name) == nil {
+			risks = append(risks, fmt.Sprintf("path %s is new, and credentials %v have access to it from an earlier path of that name", path.Name, names))
 		}
 	}
 	return risks

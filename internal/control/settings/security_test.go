@@ -119,6 +119,19 @@ func TestNodeWithExpiredSettingsRefusesAnAdminToken(t *testing.T) {
 	})
 }
 
+func TestReusedPathNameNeedsForce(t *testing.T) {
+	const paths = "paths:\n  prices: {tables: [price], budget: 5s}\n"
+	document := newVersionedDocument(1, 1, paths)
+	document.Credentials = []security.Credential{{Name: "shop", Read: []string{"prices", "staff"}}}
+	change := Change{ConfigText: new(paths + "  staff: {tables: [salary], budget: 5s}\n")}
+	_, err := change.applyTo(document, nil)
+	require.ErrorContains(t, err, "path staff is new, and credentials [shop] have access")
+	for _, accepted := range []Change{{ConfigText: change.ConfigText, IsForced: true}, {ConfigText: new(paths + "  wages: {tables: [salary], budget: 5s}\n")}} {
+		_, err = accepted.applyTo(document, nil)
+		require.NoError(t, err)
+	}
+}
+
 func TestGrantAllowsOnlyItsOwnNotice(t *testing.T) {
 	guard, access := testenv.NewGuard(t)
 	otherGuard, _ := testenv.NewGuard(t)

@@ -68,6 +68,9 @@ func buildDescription(configuration *config.Config, placement *topology.Map) dis
 		described.ShedRank, described.ValidKeys = table.Path.ShedRank, table.BuildKeyPattern()
 		if table.View != nil {
 			described.Definition = table.View.Fingerprint
+			for _, path := range table.ExposedPaths {
+				described.ExposedPaths = append(described.ExposedPaths, path.Name)
+			}
 		}
 		for _, path := range table.AffectedPaths {
 			described.AffectedPaths = append(described.AffectedPaths, path.Name)

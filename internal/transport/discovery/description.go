@@ -50,4 +50,6 @@ type Table struct {
 	ValidKeys *regexp.Regexp `json:"valid_keys,omitempty"`
 	// AffectedPaths are the paths whose floors a write to the table raises.
 	AffectedPaths []string `json:"affected_paths"`
+	// ExposedPaths are those that a credential needs to read a view.
+	ExposedPaths []string `json:"exposed_paths,omitempty"`
 }
