@@ -27,4 +27,4 @@ their difference. Model testers broke that assumption in seven ways at 681ca51c,
 | Compare only the `xmin` of the partition's catalog rows | One transaction can create, fill and attach a table. So the check also compares `cmin`. |
 | An event trigger that writes DDL to the WAL | It would order all DDL with the rows, but needs a superuser. |
 
-The rule does not cover DDL that leaves no trace between two inspections.
+The rule does not cover DDL that leaves no visible trace between two inspections. [A brief attachment](bugs/briefly-attached-rows-are-omitted.md) has its own check.

@@ -14,6 +14,6 @@
 
 - **A later find:** one random run still had 30 such answers within 0.1 s. Its logs were lost, and three repeats were clean.
   The code had a race that fits: a `TRUNCATE` after the inspection made a new partition pass as empty. That check now also compares the file. It is not known to be that run's cause.
-  A `VACUUM` that empties the file in the same interval would still pass.
-- **Open:** the stream shows nothing of an attached table until it is written, and cannot attribute one that the publication also has by itself. `briefly-attached-rows-are-omitted` shows the first case.
+  A [`VACUUM` in the same interval](vacuumed-partition-tears-transaction.md) was fixed later.
+- **Remainder:** the stream shows nothing of an attached table until it is written, and cannot attribute one that the publication also has by itself. [A count of attachments](briefly-attached-rows-are-omitted.md) covers those.
 - **Test:** `TestShortLivedPartitionOutdatesItsTable`, `TestPartitionTruncatedSinceItsInspectionIsNotEmpty` and `TestUnmappedTableWithTheSameColumnsOutdatesNothing`.

@@ -28,6 +28,7 @@
 //   - No value depends on a startup parameter (TestValuesAreExactWithoutStartupParameters).
 //   - A row filter that no inspection has seen reloads its table (TestRevertedPartitionFilterHidesNoChange).
 //   - A written partition that no inspection has seen outdates its table (TestShortLivedPartitionOutdatesItsTable).
+//     So does one that was only attached and detached (TestBrieflyAttachedTableOutdatesItsParent).
 //   - The functions of a table's owner get no further privilege (TestIndexFunctionHasOnlyItsOwnersPrivileges).
 //   - Two snapshots have different lineages, and a node of another history causes a new one or a refusal
 //     (TestEachSnapshotHasItsOwnLineage, TestSnapshotAfterRestoreExceedsTheIndexesOfOtherNodes, TestLateNodeOfAnotherHistoryNeedsAcceptance).

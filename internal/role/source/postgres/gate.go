@@ -71,6 +71,8 @@ type acknowledgement struct {
 	records map[string]*record
 	// revisions holds the last answer to gate.unrevisedTables for each table.
 	revisions map[string]revision
+	// attachmentCounts were read with the heartbeat's own version.
+	attachmentCounts map[uint32]catalog.AttachmentCount
 	// hasChallenge says that the state table holds a challenge without an answer.
 	hasChallenge bool
 }

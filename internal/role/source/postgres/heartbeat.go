@@ -36,6 +36,7 @@ func (s *session) commitHeartbeat(ctx context.Context, inspected *catalog.Catalo
 			return row.Scan(append(result.version.ListFields(), &standbyNames, &offset, &result.hasChallenge)...)
 		})
 	inspected.QueueInvisibleMemberships(&batch, &result.version)
+	result.attachmentCounts = inspected.QueueAttachmentCounts(&batch)
 	s.queueConfirmation(&batch, isVerified)
 	switch err := s.commitWithQuorum(ctx, &batch); {
 	case err != nil:
@@ -60,19 +61,25 @@ func (r *reconciler) addRecords(ctx context.Context, g *gate, acknowledged *ackn
 	if requested := g.unrevisedTables.Swap(nil); requested != nil {
 		r.unrevisedTables = requested.findUnansweredTables(g.acknowledged.Load().revisions)
 	}
-	if causes := g.reloadCauses.Load(); r.needsReconciling(&acknowledged.version, causes) {
-		r.hasChangedCatalog = r.agreed == nil || !r.agreed.catalog.Version.HasSameCatalog(&acknowledged.version)
-		if err := r.reconcileRecords(ctx, causes); err != nil {
+	acknowledged.revisions = g.acknowledged.Load().revisions
+	for counts := acknowledged.attachmentCounts; ; {
+		if causes := g.reloadCauses.Load(); r.needsReconciling(&acknowledged.version, causes) {
+			r.hasChangedCatalog = r.agreed == nil || !r.agreed.catalog.Version.HasSameCatalog(&acknowledged.version)
+			if err := r.reconcileRecords(ctx, causes); err != nil {
+				return err
+			}
+			acknowledged.version, counts = r.agreed.catalog.Version, nil
+		}
+		acknowledged.records = r.agreed.records
+		for table := range r.unrevisedTables {
+			acknowledged.revisions = copyMap(acknowledged.revisions)
+			acknowledged.revisions[table] = revision{lsn: acknowledged.lsn, version: acknowledged.version}
+		}
+		var err error
+		if r.unrevisedTables, err = r.findBriefAttachments(ctx, counts); err != nil || len(r.unrevisedTables) == 0 {
 			return err
 		}
-		acknowledged.version = r.agreed.catalog.Version
 	}
-	acknowledged.records, acknowledged.revisions = r.agreed.records, g.acknowledged.Load().revisions
-	for table := range r.unrevisedTables {
-		acknowledged.revisions = copyMap(acknowledged.revisions)
-		acknowledged.revisions[table] = revision{lsn: acknowledged.lsn, version: acknowledged.version}
-	}
-	return nil
 }
 
 // sendHeartbeats commits one heartbeat at a time.

@@ -79,6 +79,7 @@ type reconciler struct {
 	followsSnapshot bool
 	// unrevisedTables get a new Revision, or else a new load.
 	unrevisedTables map[string]bool
+	attachments     attachmentTracker
 }
 
 // needsReconciling reports whether the agreement is outdated at version, or has a load that reloadCauses ends.

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/protocol/version"
@@ -46,19 +48,64 @@ func TestShortLivedPartitionOutdatesItsTable(t *testing.T) {
 				"UPDATE prices SET cents = 102", test.endSQL, "UPDATE prices SET cents = 103")
 			c = f.startConnector("a")
 			c.requireRows("price:1", "103")
-			cause, causes := "", map[string]string{}
-			c.visitChanges(start, func(next change.Change) {
-				if name, _ := keyspace.CutTableStatusKey(next.Key); string(name) == "price" {
-					cause = tablestatus.Decode(next.Value).Cause
-				} else if string(next.Key) == "price:1" {
-					causes[string(next.Value)] = cause
-				}
-			})
+			causes := c.listCausesByValue(start)
 			require.NotEmpty(t, causes["101"])
 			require.NotEmpty(t, causes["102"])
 			require.Equal(t, test.expectedReloadCount, c.countReloads())
 		})
 	}
+}
+
+func TestBrieflyAttachedTableOutdatesItsParent(t *testing.T) {
+	t.Parallel()
+	for _, isOutage := range []bool{false, true} {
+		t.Run(fmt.Sprint("outage=", isOutage), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, partitionedTable+`; CREATE TABLE two (LIKE prices INCLUDING ALL); INSERT INTO two VALUES (2, 2);
+				CREATE TABLE three PARTITION OF prices FOR VALUES IN (3)`+
+				formatMessageHook("PERFORM pg_advisory_xact_lock_shared(1)"), plainMapping)
+			f.placement.Nodes, f.volatileDisks["a"] = f.placement.Nodes[:1], vfs.NewMem()
+			c := f.startConnector("a").waitUntilFresh()
+			f.server.Execute("DROP TABLE three")
+			c.requireRows("price:1", "100")
+			start, holder := c.GetPosition(), f.connect("SELECT pg_advisory_lock(1)")
+			if f.waitUntilBlocking(holder); isOutage {
+				c.stop()
+			}
+			f.server.Execute("ALTER TABLE prices ATTACH PARTITION two FOR VALUES IN (2); UPDATE one SET cents = 101",
+				"ALTER TABLE prices DETACH PARTITION two; UPDATE one SET cents = 102")
+			if f.execute(holder, "SELECT pg_advisory_unlock(1)"); isOutage {
+				c = f.startConnector("a")
+			}
+			c.requireRows("price:1", "102")
+			require.NotEmpty(t, c.listCausesByValue(start)["101"])
+			require.Zero(t, c.countReloads())
+		})
+	}
+}
+
+func TestCreationOfPartitionInProgressOutdatesNothing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, partitionedTable, plainMapping)
+	c := f.startConnector("a").waitUntilFresh()
+	start := c.GetPosition()
+	migration := f.connect("BEGIN; CREATE TABLE two PARTITION OF prices FOR VALUES IN (2)")
+	c.waitUntilFresh()
+	f.execute(migration, "COMMIT")
+	c.requireNoRefusal("price", start)
+}
+
+// listCausesByValue returns the table's cause at each change of price:1 after position.
+func (c *runningConnector) listCausesByValue(position freshness.CommitIndex) map[string]string {
+	cause, causes := "", map[string]string{}
+	c.visitChanges(position, func(next change.Change) {
+		if name, _ := keyspace.CutTableStatusKey(next.Key); string(name) == "price" {
+			cause = tablestatus.Decode(next.Value).Cause
+		} else if string(next.Key) == "price:1" {
+			causes[string(next.Value)] = cause
+		}
+	})
+	return causes
 }
 
 func TestPartitionTruncatedSinceItsInspectionIsNotEmpty(t *testing.T) {

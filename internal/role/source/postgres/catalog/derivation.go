@@ -34,6 +34,8 @@ type TableDetails struct {
 	AttributeCount int
 	// DefaultLeaves are the leaves that can take over the keys of a removed one.
 	DefaultLeaves []uint32
+	// ParentOIDs are the table and those of its descendants that are partitioned.
+	ParentOIDs []uint32
 	// Suspension is empty, or says why the stream may omit changes at present. If it has, a later Shape shows that.
 	Suspension string
 }

@@ -112,6 +112,8 @@ func (t *tableCheck) buildShape() {
 			if member.IsDefault {
 				t.details.DefaultLeaves = append(t.details.DefaultLeaves, member.OID)
 			}
+		} else {
+			t.details.ParentOIDs = append(t.details.ParentOIDs, member.OID)
 		}
 	}
 	t.details.AttributeCount = t.root.AttributeCount
