@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -23,7 +24,7 @@ const maxEarlierRecordBytes = keyspace.MaxValueBytes / 4
 func (a *agreement) listEarlierMappings() (mappings []config.PostgresTable) {
 	for _, mapping := range a.cfg.Postgres.Tables {
 		if earlier := a.records[mapping.GetName()].findEarlierRecord(formatMapping(&mapping)); earlier != nil {
-			mappings = append(mappings, earlier.Shape.DescribeMapping(earlier.TakesNewColumns))
+			mappings = append(mappings, earlier.Shape.DescribeMapping(earlier.mapsAllColumns()))
 		}
 	}
 	return mappings
@@ -137,5 +138,9 @@ func (d *decoder) writeOnlyEarlierKeys(index freshness.CommitIndex, log *changeL
 	}
 	return d.restartLoad(index, log.table)
 }
+
+// mapsAllColumns reports whether the result of formatMapping ends with no Columns and no ValueColumn. TakesNewColumns
+// describes the mapping with which the table was loaded, and no record from before version.Partitions has it.
+func (r *record) mapsAllColumns() bool { return strings.HasSuffix(r.Mapping, ` [] ""}`) }
 
 func formatMapping(mapping *config.PostgresTable) string { return fmt.Sprintf("%q", *mapping) }

@@ -383,3 +383,22 @@ func TestFirstClusterVersionReloadsNothing(t *testing.T) {
 	c.waitUntil("the extended record", func() bool { return c.tables.Load()["price"].Mapping != "" })
 	require.Zero(t, c.countReloads())
 }
+
+// A record from before version.Partitions lacks TakesNewColumns, although its mapping has every column.
+func TestAddedColumnEndsEarlierMappingOfUpgradedTable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, wholeRowMapping)
+	f.clusterVersion = version.Initial
+	f.applyConfig(f.cfg)
+	read := f.addBreakpoint("LOCK TABLE")
+	c := f.startConnector("a").waitUntilFresh()
+	require.NoError(t, c.env.Endpoint.ClusterVersion.Activate("the test", version.Supported.Max))
+	c.waitUntil("the extended record", func() bool { return c.tables.Load()["price"].Mapping != "" })
+	read.isArmed.Store(true)
+	f.applyConfig(parseConfig(t, plainMapping))
+	read.waitForHit()
+	c.requireWholeRows()
+	f.server.Execute("ALTER TABLE prices ADD note text")
+	// The breakpoint holds only the first load.
+	c.requireRowsOfQuery(valueSQL)
+}
