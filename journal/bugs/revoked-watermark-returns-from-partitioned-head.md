@@ -7,5 +7,5 @@
 - **Test:** `TestPartitionedHeadRestoresNoRevokedWatermark` in `internal/control/node`.
 - **Cost:** after a revocation, a cache refuses until its upstream has a later watermark, also if that upstream only lags on the right history.
 - **A cache that starts after the stop** knew of no revocation, and took that head's watermark: 60 of 60 reads were stale. The waiting member now [repeats the revocation](restarted-old-copy-revokes-no-watermark.md) to both, and 0 of 60 are (`TestRestartedCacheTakesNoRevokedWatermark`).
-- **What remains:** the same case while neither node reaches the member, which they cannot distinguish from an outage of a healthy source. A member that waits for `one history` or for reports repeats no revocation either.
+- **What remains:** the same case while neither node reaches the member, which they cannot distinguish from an outage of a healthy source. The member repeats it [in every waiting state](waiting-for-reports-revokes-no-watermark.md).
   It is listed with [old-copy-before-later-node](old-copy-before-later-node.md). `history/revoked-watermark-returns-remainder` in `test/knownbugs` shows it by killing the member before the partition ends.

@@ -170,7 +170,7 @@ func (r *round) listExcludedNames() []string {
 
 // computeRevokedPosition returns Machine.GetRevokedPosition for a member in AwaitsNewerDirectory.
 func (r *round) computeRevokedPosition() freshness.CommitIndex {
-	if r.hasBranched || r.view.LineageConflict != "" {
+	if r.view.LineageConflict != "" {
 		return freshness.MaxCommitIndex
 	}
 	// A report shows the loss only of a commit that was observed before its poll.

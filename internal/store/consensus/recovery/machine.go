@@ -114,6 +114,8 @@ type attempt struct {
 	pollSequence, firstValidSequence uint64
 	hasAppliedNonce                  bool
 	revokedPosition                  freshness.CommitIndex
+	// hasStoppedOnBranch is Disk.IsRefuted at the start of the process.
+	hasStoppedOnBranch bool
 	// isConfirmed and lostNames are the operator's statements.
 	isConfirmed bool
 	lostNames   []string
@@ -141,6 +143,7 @@ func NewWithEvidence(config Config, generations GenerationTable, evidence raftlo
 func NewUntrusted(config Config, generations GenerationTable, disk Disk, wallTime time.Time) (*Machine, Effects) {
 	m := &Machine{config: config, generations: generations, phase: PhaseUntrusted}
 	m.wait, m.disk, m.reports = Wait{AwaitsReports, "reports from the other members"}, disk, map[string]Report{}
+	m.hasStoppedOnBranch = disk.IsRefuted
 	m.startGenerationAfter(m.getOwnGeneration(), wallTime)
 	return m, m.takeEffects()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
 )
 
@@ -114,6 +115,42 @@ func TestTransitions(t *testing.T) {
 			effects, err = m.DeclareLost("a", &s.View)
 			require.NoError(t, err)
 			require.Equal(t, test.expected.AwaitsAcceptance(), ComputeEpoch(effects.AbstentionTerm) > uint64(startTime.Unix()))
+		})
+	}
+}
+
+func TestRevocationLastsInEveryWaitingState(t *testing.T) {
+	removeReport := func(s *scenario) { s.Links["c"] = LinkClosed }
+	stopOnBranch := func(s *scenario) { s.disk.IsRefuted, s.disk.HasLostData = true, true }
+	for name, test := range map[string]struct {
+		beforeStart, afterStart func(s *scenario)
+		expectedState           State
+		expectedPosition        freshness.CommitIndex
+	}{
+		"an absent member alone":        {removeReport, removeReport, AwaitsReports, 0},
+		"a branch and an absent member": {func(s *scenario) { stopOnBranch(s); removeReport(s) }, removeReport, AwaitsReports, freshness.MaxCommitIndex},
+		"a branch and a short log": {
+			func(s *scenario) { stopOnBranch(s); s.Applied = raftlog.Position{Term: 2, Index: 9} },
+			func(*scenario) {}, AwaitsRestoredDirectory, freshness.MaxCommitIndex,
+		},
+		"two histories": {
+			func(s *scenario) { s.others["b"].HistoryConflict = "c" }, func(*scenario) {}, AwaitsOneHistory, freshness.MaxCommitIndex,
+		},
+		"a lost commit, then an absent member": {func(s *scenario) { s.MaxPosition, s.ObservedPosition = 5, 9 }, removeReport, AwaitsReports, 5},
+		"a branch, then a working quorum": {func(s *scenario) {
+			stopOnBranch(s)
+			removeReport(s)
+			s.others["b"].IsLeader, s.others["b"].IsCounted, s.others["c"].IsCounted = true, true, true
+		}, func(s *scenario) { s.Links["c"] = LinkCompared }, AwaitsNonce, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(8, "a", "b", "c")
+			test.beforeStart(s)
+			m, _ := s.startUntrusted()
+			test.afterStart(s)
+			s.runPoll(m)
+			require.Equal(t, test.expectedState, m.GetWait().State)
+			require.Equal(t, test.expectedPosition, m.GetRevokedPosition())
 		})
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
 // The members that a starting member knows come from its own disk and its own topology, which can both be from before
@@ -91,13 +93,10 @@ func (m *Machine) collectRound(view *View) *round {
 }
 
 func (m *Machine) evaluateRound(r *round) {
-	m.wait, m.revokedPosition = r.decide(m.lostNames, m.disk.IsSecondCluster), 0
+	m.wait = r.decide(m.lostNames, m.disk.IsSecondCluster)
 	state := m.wait.State
-	if state.AwaitsAcceptance() && !r.isReplaying {
-		if m.disk.IsRefuted = true; m.phase == PhaseUntrusted && !m.disk.IsSecondCluster {
-			m.revokedPosition = r.computeRevokedPosition()
-		}
-	}
+	m.disk.IsRefuted = m.disk.IsRefuted || state.AwaitsAcceptance() && !r.isReplaying
+	m.updateRevokedPosition(r)
 	switch loss, _ := r.findLoss(); {
 	case m.phase == PhaseBelowFloor:
 		// The floor follows a member that has lost its uncommitted entries since its last report.
@@ -119,6 +118,19 @@ func (m *Machine) evaluateRound(r *round) {
 	}
 	if m.phase == PhaseBelowFloor && (state == AwaitsFloor || r.hasWorkingQuorum()) {
 		m.wait = newWait(AwaitsFloor, "a leader to send the log through term=%d index=%d", m.floor.Term, m.floor.Index)
+	}
+}
+
+// updateRevokedPosition keeps a revocation in every state until the source can issue watermarks again. An absent report
+// does not refute what the member has learned.
+func (m *Machine) updateRevokedPosition(r *round) {
+	switch state := m.wait.State; {
+	case m.phase != PhaseUntrusted || m.disk.IsSecondCluster || r.hasWorkingQuorum():
+		m.revokedPosition = 0
+	case m.hasStoppedOnBranch || r.hasBranched || state == AwaitsOneHistory:
+		m.revokedPosition = freshness.MaxCommitIndex
+	case state == AwaitsNewerDirectory && !r.isReplaying:
+		m.revokedPosition = max(m.revokedPosition, r.computeRevokedPosition())
 	}
 }
 
