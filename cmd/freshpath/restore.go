@@ -195,7 +195,7 @@ func (r *restoreRun) finishRestore(ctx context.Context, httpAddress string) erro
 		stored, err = storeState()
 	}
 	if err == nil {
-		err = cluster.Apply(ctx, settings.Change{Restore: &config.Restore{Floor: stored.Index}})
+		err = cluster.Apply(ctx, settings.Change{Restore: &config.Restore{Floor: stored.Index, Gap: stored.Gap}})
 		if errors.Is(err, fleet.ErrUnconfirmed) {
 			return fmt.Errorf("all %d rows are restored, but %w", r.rowCount, err)
 		}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
@@ -33,7 +35,7 @@ type RestoreState struct {
 	// ClusterID and AsOf are those of the backup's Header.
 	ClusterID string                `json:"cluster_id"`
 	AsOf      freshness.CommitIndex `json:"as_of"`
-	// FirstIndex is the lowest commit index that the cluster may give from now on.
+	// FirstIndex is the lowest commit index that the cluster may give from now on. The stored one is the lowest of all runs.
 	FirstIndex freshness.CommitIndex `json:"first_index"`
 	// RunID is random, and names one run of the restore. The last run to store its state is the only one that can commit.
 	RunID string `json:"run_id"`
@@ -84,6 +86,8 @@ type RestoreReply struct {
 	IsComplete bool                  `json:"is_complete"`
 	// IsServing says that the settings have the end of the restore too, so nothing remains to do.
 	IsServing bool `json:"is_serving"`
+	// Gap is for config.Restore. A leader of an earlier release omits it.
+	Gap config.IndexGap `json:"gap,omitzero"`
 }
 
 // ErrPostgresRestore refuses a restore into a cluster in front of PostgreSQL.
@@ -106,10 +110,13 @@ func RegisterRestoreRoute(routes *http.ServeMux, env *environment.Environment, d
 			http.Error(response, err.Error(), http.StatusConflict)
 		} else if err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		} else if stored, err := readState(database); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 		} else {
 			_ = json.NewEncoder(response).Encode(RestoreReply{
 				Index: database.GetTracker().Load().Position, IsComplete: isComplete,
 				IsServing: isComplete && !env.Config.Load().Restore.IsRunning,
+				Gap:       config.IndexGap{After: stored.AsOf, Before: stored.FirstIndex},
 			})
 		}
 	})
@@ -146,6 +153,8 @@ func storeState(ctx context.Context, env *environment.Environment, database sett
 		return false, err
 	}
 	writes := []commit.Write{{Key: []byte(embedded.FirstIndexKey), Value: codec.AppendUint(nil, next.FirstIndex)}}
+	// A view's row can keep its version from an earlier run, so that must stay a valid floor.
+	next.FirstIndex = min(next.FirstIndex, cmp.Or(current.FirstIndex, next.FirstIndex))
 	if next.MarkerKey != "" {
 		writes = append(writes, commit.Write{Key: []byte(next.MarkerKey), IsDelete: true})
 	}

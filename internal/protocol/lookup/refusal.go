@@ -15,7 +15,7 @@ const (
 	CodeNoSnapshot
 	// CodeOtherDefinition says that the cache has another Item.DefinitionID. Users see CodeUnavailable.
 	CodeOtherDefinition
-	// CodeInvalidFloor says that the source had not reached the floor when the read arrived.
+	// CodeInvalidFloor says that the source had not reached the floor when the read arrived, or that a restore has lost it.
 	CodeInvalidFloor
 	// CodeNoToken says that the escalation cap is reached.
 	CodeNoToken

@@ -2,28 +2,34 @@ package cache
 
 import (
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
-// hidePartialRestore keeps batch from being answered at an index that has only a part of a backup.
+const lostFloorReason = "the floor is invalid: the cluster was restored from a backup that lacks its commit"
+
+// hidePartialRestore keeps batch from being answered at an index that has only a part of a backup, or for a floor that
+// the backup has not reached.
 func hidePartialRestore(restore config.Restore, batch *lookup.Batch) {
 	if restore.IsRunning {
 		batch.RefusePending(config.RestoringReason)
-	} else {
-		raiseFloors(batch, restore.Floor)
+		return
+	}
+	for i := 0; restore.Floor != 0 && i < len(batch.Items); i++ {
+		if item := &batch.Items[i]; !restore.Gap.Contains(item.Floor) {
+			item.Floor = max(item.Floor, restore.Floor)
+		} else if item.State == lookup.StatePending {
+			item.RefuseWithCode(lookup.CodeInvalidFloor, lostFloorReason)
+		}
 	}
 }
 
 // hideEarlierEpochs keeps batch from being answered at an index before the source's epoch, which starts the lineage of
 // the base tables. The stream of a view does not reset while its builders are down, so it can still have lost rows.
 func (l *layout) hideEarlierEpochs(batch *lookup.Batch) {
-	if l.config.Postgres == nil {
-		raiseFloors(batch, l.getBaseDataset().rows.Tracker.GetLineage().GetStart())
+	if l.config.Postgres != nil {
+		return
 	}
-}
-
-func raiseFloors(batch *lookup.Batch, floor freshness.CommitIndex) {
+	floor := l.getBaseDataset().rows.Tracker.GetLineage().GetStart()
 	for i := 0; floor != 0 && i < len(batch.Items); i++ {
 		batch.Items[i].Floor = max(batch.Items[i].Floor, floor)
 	}

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
 )
 
@@ -35,5 +37,32 @@ func TestPartialRestoreIsNeverServed(t *testing.T) {
 		require.Equal(t, index, c.requireFresh(0, "stock:a", 0).Version)
 		_, err = opened.ReadUpdate(t.Context(), time.Second)
 		require.ErrorIs(t, err, config.ErrInvalidKey)
+	})
+}
+
+func TestFloorThatTheBackupLacksIsRefused(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		asOf, lostIndex, firstIndex := c.model.commitWrite("stock:a", "1"), c.model.commitWrite("stock:a", "2"), c.model.commitWrite("stock:a", "3")
+		restored := parseConfig(t, "")
+		restored.Restore = config.Restore{Floor: firstIndex, Gap: config.IndexGap{After: asOf, Before: firstIndex}}
+		c.caches[0].env.Config.Store(restored)
+		time.Sleep(settleDelay)
+		readWatermark := func(floor freshness.CommitIndex) lookup.Answer {
+			request := rowwatch.Request{Targets: []rowwatch.Target{{Key: []byte("stock:a")}}, Floor: floor}
+			opened, err := c.caches[0].OpenWatch(request, func(*config.Table) error { return nil })
+			require.NoError(t, err)
+			defer opened.Close()
+			update, err := opened.ReadUpdate(t.Context(), time.Second)
+			require.NoError(t, err)
+			return update.Steps[0].Watermark
+		}
+		for _, floor := range []freshness.CommitIndex{0, asOf, firstIndex} {
+			require.Equal(t, firstIndex, c.requireFresh(0, "stock:a", floor).Version)
+			require.Equal(t, lookup.StateAnswered, readWatermark(floor).State)
+		}
+		for _, key := range []string{"stock:a", "stock:missed"} {
+			require.Equal(t, lookup.CodeInvalidFloor, c.readKey(0, key, lostIndex).Code, key)
+		}
+		require.Equal(t, lookup.CodeInvalidFloor, readWatermark(lostIndex).Code)
 	})
 }

@@ -313,6 +313,8 @@ func (w *rowWatch) findRefusal(observed *watchObservation, dueAt clock.Time) fai
 		// The position can include the rows of a restore, which the new layout hides.
 		observed.progressChanged = closedChannel
 		return failure{reason: "the cache is changing its settings"}
+	case w.plan.layout.config.Restore.Gap.Contains(w.request.Floor):
+		return failure{lookup.CodeInvalidFloor, lostFloorReason}
 	case observed.status == freshness.StatusRefused || observed.status != freshness.StatusFresh && awaitsFresh:
 		newest := w.buildWatermark(0, 0, observed.progress.Newest.Moment)
 		return failure{lookup.CodeBudgetExceeded, newest.DescribeRefusal(observed.age)}

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/control/backup"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+func TestRestoreRefusesOnlyLostFloors(t *testing.T) {
+	t.Parallel()
+	fileName, _ := backUpShelves(t, 10)
+	file, err := os.Open(fileName)
+	require.NoError(t, err)
+	defer func() { _ = file.Close() }()
+	reader, err := backup.NewReader(file)
+	require.NoError(t, err)
+
+	c := startUninitializedCluster(t, localcluster.Options{ConfigFile: writeFile(t, dataConfig)})
+	c.requireSuccess("restore --timeout 1m " + fileName)
+	// waitForOutcome returns the version of the row, and the code of a final refusal.
+	waitForOutcome := func(floor freshness.CommitIndex) (freshness.CommitIndex, string) {
+		var reply struct {
+			Results [1]struct {
+				Status      string
+				Version     freshness.CommitIndex
+				RefusalCode string `json:"refusal_code"`
+			}
+		}
+		poller.WaitUntil(t, "an answer or an invalid floor", func() bool {
+			body := strings.NewReader(fmt.Sprintf(`{"keys": ["shelf:0"], "after": %d}`, floor))
+			reply.Results[0].RefusalCode = ""
+			err := node.CallNode(t.Context(), http.MethodPost, c.GetManifest().SelectNodes(topology.RoleCache, "")[0].HTTPAddress, "/v1/read", body, &reply)
+			return err == nil && (reply.Results[0].Status != "refused" || reply.Results[0].RefusalCode == "invalid_floor")
+		})
+		return reply.Results[0].Version, reply.Results[0].RefusalCode
+	}
+	version, code := waitForOutcome(reader.Header.AsOf)
+	require.Empty(t, code, "the backup's as-of")
+	require.NotZero(t, version)
+	_, code = waitForOutcome(version)
+	require.Empty(t, code, "the version of a restored row")
+	_, code = waitForOutcome(reader.Header.AsOf + 1)
+	require.Equal(t, "invalid_floor", code)
+}
