@@ -1,12 +1,13 @@
 """Watches of a mock cache."""
 
 import asyncio
+import hashlib
 import json
 import unittest
 from contextlib import closing
 
 import freshpath
-from freshpath._watch import Watch
+from freshpath._watch import Watch, iterate_on_loop
 
 
 class WatchTest(unittest.IsolatedAsyncioTestCase):
@@ -25,7 +26,7 @@ class WatchTest(unittest.IsolatedAsyncioTestCase):
 
         async with await asyncio.start_server(serve_request, "127.0.0.1") as server:
             options = freshpath.HttpOptions([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"])
-            watch = Watch(options, [], 0, 0.004, lambda _: None)
+            watch = Watch(options, "", [], 0, 0.004, lambda _: None)
             waiter = asyncio.create_task(watch.wait_for_item())
             try:
                 await asyncio.wait_for(was_probed.wait(), 20)
@@ -49,7 +50,7 @@ class WatchTest(unittest.IsolatedAsyncioTestCase):
 
         async with await asyncio.start_server(serve_request, "127.0.0.1") as server:
             options = freshpath.HttpOptions([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"])
-            watch = Watch(options, [], 0, 0.004, lambda _: None)
+            watch = Watch(options, "", [], 0, 0.004, lambda _: None)
             try:
                 async with asyncio.timeout(20):
                     await watch.wait_for_item()
@@ -58,3 +59,20 @@ class WatchTest(unittest.IsolatedAsyncioTestCase):
                 self.assertEqual(item.code, freshpath.RefusalCode.ROW_FAILED)
             finally:
                 await watch.close()
+
+    async def test_cache_of_another_cluster_ends_the_watch(self) -> None:
+        cluster_hashes = ["unknown", hashlib.sha256(b"watch:original").hexdigest()[:16], "0123456789abcdef"]
+
+        async def serve_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with closing(writer):
+                if b"/v1/watch?" in await reader.read(4096) and cluster_hashes:
+                    writer.write(b"HTTP/1.0 200 OK\r\nFreshpath-Clock-Id: a\r\nFreshpath-Clock-Ms: 0\r\n")
+                    writer.write(f"Freshpath-Cluster-Hash: {cluster_hashes.pop(0)}\r\n\r\n".encode())
+
+        async with await asyncio.start_server(serve_request, "127.0.0.1") as server:
+            options = freshpath.HttpOptions([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"])
+            with self.assertRaises(freshpath.ForeignSessionError):
+                async with asyncio.timeout(20):
+                    async for _ in iterate_on_loop(Watch(options, "original", [], 0, 0.004, lambda _: None)):
+                        pass
+        self.assertEqual(cluster_hashes, [])

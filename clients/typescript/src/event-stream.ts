@@ -1,5 +1,6 @@
 // Requests to the HTTP interface of caches, and their server-sent events.
 
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import * as http from "node:http";
 import * as https from "node:https";
@@ -7,7 +8,9 @@ import { text } from "node:stream/consumers";
 import type { ConnectionOptions } from "node:tls";
 
 import { startStopwatch } from "./connection.js";
-import { InvalidError, StaleError, UnauthorizedError, type FreshpathError, type RefusalCode } from "./errors.js";
+import {
+  ForeignSessionError, InvalidError, StaleError, UnauthorizedError, type FreshpathError, type RefusalCode,
+} from "./errors.js";
 import type { ClockReading } from "./watermarks.js";
 
 /** How watches reach the http_address of caches, or of a load balancer before them. */
@@ -41,6 +44,15 @@ export function convertFailure({ code, error, refusal_code: refusalCode }: Failu
   const message = `${code} ${error}`;
   if (code === "NOAUTH" || code === "NOPERM") return new UnauthorizedError(message);
   return code === "ERR" ? new InvalidError(message) : new StaleError(message, refusalCode ?? "unavailable");
+}
+
+/** The reply of an earlier release has no hash. */
+export function checkClusterHash(url: string, reply: http.IncomingMessage, clusterId: string): void {
+  const hash = reply.headers["freshpath-cluster-hash"];
+  if (hash === "unknown") throw new StaleError(`url=${url} has not joined a cluster`, "unavailable");
+  if (hash !== undefined && hash !== createHash("sha256").update(`watch:${clusterId}`).digest("hex").slice(0, 16)) {
+    throw new ForeignSessionError(`url=${url} belongs to another cluster than clusterId=${JSON.stringify(clusterId)}`);
+  }
 }
 
 /** Returns the cache's clock and a successful reply, which the caller must destroy. Silence destroys it too. */

@@ -126,7 +126,8 @@ export class Session {
   /**
    * Yields the current rows of keys and prefixes, and then their state after each change and about once a second.
    * When the last State passes its budget by this process's clock, it yields a degraded one if the policy allows, and
-   * otherwise a StaleError, and goes on. It rejects with InvalidError or UnauthorizedError. Leaving the loop ends it.
+   * otherwise a StaleError, and goes on. It rejects with InvalidError, UnauthorizedError or ForeignSessionError.
+   * Leaving the loop ends it.
    */
   async *watch({ keys = [], prefixes = [], budgetMs, signal }: WatchOptions): AsyncGenerator<State | StaleError, void> {
     const { http } = this.connection;
@@ -142,7 +143,8 @@ export class Session {
     const floors = [...this.state.floors]
       .filter(([name]) => paths.has(name) || name === allPaths || name.startsWith(writeFloorPrefix));
     const watch = new Watch(
-      http, query.toString(), findHighestIndex(floors.map(([, index]) => index)), description.max_drift,
+      http, description.cluster_id, query.toString(), findHighestIndex(floors.map(([, index]) => index)),
+      description.max_drift,
     );
     yield* watch.iterateItems(
       (asOf) => paths.forEach((path) => this.#raisePathFloor(path, BigInt(asOf), description)),

@@ -2,9 +2,9 @@ import type { IncomingMessage } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { waitWithTimeout } from "./connection.js";
-import { InvalidError, StaleError, UnauthorizedError, type RefusalCode } from "./errors.js";
+import { ForeignSessionError, InvalidError, StaleError, UnauthorizedError, type RefusalCode } from "./errors.js";
 import {
-  convertFailure, readEvents, replyTimeoutMs, sendRequest, type FailureFields, type HttpOptions,
+  checkClusterHash, convertFailure, readEvents, replyTimeoutMs, sendRequest, type FailureFields, type HttpOptions,
 } from "./event-stream.js";
 import type { CommitIndex } from "./indexes.js";
 import { decodeKey, type Row } from "./pages.js";
@@ -89,6 +89,7 @@ export class Watch {
 
   constructor(
     private readonly options: HttpOptions,
+    private readonly clusterId: string,
     private readonly query: string,
     private floor: bigint | CommitIndex,
     private readonly maxDrift: number,
@@ -157,7 +158,7 @@ export class Watch {
         const watchUrl = `${url}/v1/watch?${this.query}&after=${this.floor}`;
         await this.#followStream(url, ...(await sendRequest(this.options, watchUrl, signal)));
       } catch (error) {
-        if (error instanceof InvalidError || error instanceof UnauthorizedError) throw error;
+        if ([InvalidError, UnauthorizedError, ForeignSessionError].some((type) => error instanceof type)) throw error;
         this.#refusal =
           error instanceof StaleError ? error : new StaleError(`url=${url}: ${String(error)}`, "unavailable");
       }
@@ -171,6 +172,7 @@ export class Watch {
     this.#probeClock(url, stream, probes, ended.signal).catch(() => undefined);
     let staleSince: number | undefined;
     try {
+      checkClusterHash(url, reply, this.clusterId);
       for await (const events of readEvents(reply)) {
         let timeoutMs = replyTimeoutMs;
         for (const [name, data] of events) {

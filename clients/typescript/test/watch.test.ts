@@ -1,15 +1,16 @@
 // TestClientLibraries in test/e2e runs these against a cluster.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer as createHttpServer } from "node:http";
-import { connect, createServer, type AddressInfo, type Socket } from "node:net";
+import { connect, createServer, type AddressInfo, type Server, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
 
 import { Redis } from "ioredis";
 
-import { Client, InvalidError, StaleError, type Session, type State } from "../src/index.js";
+import { Client, ForeignSessionError, InvalidError, StaleError, type Session, type State } from "../src/index.js";
 import { Watch } from "../src/watch.js";
 import { Watermark, type ClockReading, type WatermarkFields } from "../src/watermarks.js";
 
@@ -52,6 +53,28 @@ for (const vector of watermarks) {
   });
 }
 
+function createWatch(server: Server): Watch {
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return new Watch({ urls: [url] }, "original", "key=a", 0, 0.004);
+}
+
+await test("a cache of another cluster ends the watch", { timeout: 20_000 }, async (context) => {
+  const hashes = ["unknown", createHash("sha256").update("watch:original").digest("hex").slice(0, 16), "0123456789abcdef"];
+  const server = createHttpServer((request, response) => {
+    response.setHeader("Freshpath-Clock-Id", "a").setHeader("Freshpath-Clock-Ms", 0);
+    if (request.url !== "/v1/watch/clock") response.setHeader("Freshpath-Cluster-Hash", hashes.shift() ?? "unknown");
+    response.end();
+  }).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  await assert.rejects(async () => {
+    for await (const item of createWatch(server).iterateItems(() => undefined, context.signal)) {
+      assert.ok(item instanceof StaleError);
+    }
+  }, ForeignSessionError);
+  assert.deepEqual(hashes, []);
+});
+
 // Each stream ends before its regular first probe.
 await test("a slow reply causes a clock probe at once", { timeout: 20_000 }, async (context) => {
   const server = createHttpServer((request, response) => {
@@ -63,7 +86,7 @@ await test("a slow reply causes a clock probe at once", { timeout: 20_000 }, asy
   const stopped = new AbortController();
   context.after(() => (stopped.abort(), server.close().closeAllConnections()));
   await once(server, "listening");
-  const watch = new Watch({ urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`] }, "key=a", 0, 0.004);
+  const watch = createWatch(server);
   const items = watch.iterateItems(() => undefined, stopped.signal);
   items.next().catch(() => undefined);
   await once(server, "probe");
@@ -80,7 +103,7 @@ await test("a failed row is refused, and not degraded", { timeout: 20_000 }, asy
   }).listen(0, "127.0.0.1");
   context.after(() => server.close().closeAllConnections());
   await once(server, "listening");
-  const watch = new Watch({ urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`] }, "key=a", 0, 0.004);
+  const watch = createWatch(server);
   for await (const item of watch.iterateItems(() => undefined, context.signal)) {
     if (item instanceof StaleError) return assert.equal(item.code, "row_failed");
   }

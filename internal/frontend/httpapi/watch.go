@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"net/http"
@@ -21,6 +22,8 @@ const (
 	// The clock of a cache's process, and its reading in milliseconds when a request arrived.
 	headerClockID = "Freshpath-Clock-Id"
 	headerClock   = "Freshpath-Clock-Ms"
+	// headerClusterHash lets a client end a watch that has reconnected to another cluster.
+	headerClusterHash = "Freshpath-Cluster-Hash"
 	// Watches leave one in reservedConnectionDivisor of the HTTP connections to other requests.
 	reservedConnectionDivisor = 8
 )
@@ -71,6 +74,7 @@ func (a *api) serveWatch(c *connection, query []byte) error {
 	} else if err != nil {
 		return err
 	}
+	c.addHeader(headerClusterHash, formatWatchClusterHash(a.env.Endpoint.GetClusterID()))
 	events := c.beginEvents(&request, arrivedAt)
 	for err == nil && c.writeErr == nil {
 		interval := events.writeUpdate(&update)
@@ -82,6 +86,14 @@ func (a *api) serveWatch(c *connection, query []byte) error {
 		events.writeFailure(err)
 	}
 	return nil
+}
+
+// formatWatchClusterHash is formatClusterHash with a function that every client's standard library has.
+func formatWatchClusterHash(clusterID string) string {
+	if clusterID == "" {
+		return "unknown"
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte("watch:"+clusterID)))
 }
 
 // beginEvents queues the head of the reply.

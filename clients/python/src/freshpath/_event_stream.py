@@ -1,6 +1,7 @@
 """Requests to the HTTP interface of caches, and their server-sent events."""
 
 import asyncio
+import hashlib
 import http.client
 import io
 import json
@@ -13,7 +14,7 @@ from urllib.parse import urlsplit
 
 from ._arguments import list_strings
 from ._connection import Stopwatch
-from ._errors import FreshpathError, InvalidError, RefusalCode, StaleError, UnauthorizedError
+from ._errors import ForeignSessionError, FreshpathError, InvalidError, RefusalCode, StaleError, UnauthorizedError
 from ._watermarks import ClockReading
 
 # A cache answers every request within 3 s.
@@ -49,9 +50,17 @@ def convert_failure(fields: dict[str, Any]) -> FreshpathError:
     return StaleError(message, RefusalCode(fields.get("refusal_code", "")))
 
 
+def check_cluster_hash(url: str, cluster_hash: str | None, cluster_id: str) -> None:
+    """cluster_hash is None in the reply of an earlier release, and of a clock probe."""
+    if cluster_hash == "unknown":
+        raise StaleError(f"url={url} has not joined a cluster")
+    if cluster_hash not in (None, hashlib.sha256(f"watch:{cluster_id}".encode()).hexdigest()[:16]):
+        raise ForeignSessionError(f"url={url} belongs to another cluster than cluster_id={cluster_id!r}")
+
+
 @asynccontextmanager
 async def send_request(
-    options: HttpOptions, url: str, target: str
+    options: HttpOptions, url: str, target: str, cluster_id: str
 ) -> AsyncIterator[tuple[ClockReading, asyncio.StreamReader]]:
     """Yield the cache's clock and the body of a successful reply. HTTP/1.0 makes that body need no decoding."""
     parsed = urlsplit(url)
@@ -72,6 +81,7 @@ async def send_request(
                 raise convert_failure(json.loads(await reader.readexactly(int(headers["Content-Length"]))))
         if "Freshpath-Clock-Id" not in headers:
             raise StaleError(f"url={url} is no cache with watches: {status_line.decode(errors='replace')}")
+        check_cluster_hash(url, headers["Freshpath-Cluster-Hash"], cluster_id)
         yield ClockReading(headers["Freshpath-Clock-Id"], int(headers["Freshpath-Clock-Ms"]), since_request), reader
     finally:
         writer.transport.abort()

@@ -95,7 +95,8 @@ class Session(SessionBase):
         """Yield the current rows of keys and prefixes, and then their state after each change and about once a second.
 
         When the last State passes its budget by this process's clock, it yields a degraded one if the policy allows,
-        and otherwise a StaleError, and goes on. It raises InvalidError or UnauthorizedError. Closing it ends the watch.
+        and otherwise a StaleError, and goes on. It raises InvalidError, UnauthorizedError or ForeignSessionError.
+        Closing it ends the watch.
         """
         keys, prefixes = list_strings("keys", keys), list_strings("prefixes", prefixes)
         return iterate_in_thread(self._create_watch(self._load_description(keys + prefixes), keys, prefixes, budget_ms))

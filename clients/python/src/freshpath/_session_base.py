@@ -104,7 +104,7 @@ class SessionBase:
                 self._raise_floor(path, as_of)
             self._cover_moved_tables(description, as_of)
 
-        return Watch(http, parameters, floor, description.max_drift, raise_floors)
+        return Watch(http, description.cluster_id, parameters, floor, description.max_drift, raise_floors)
 
     def _commit(
         self,

@@ -64,12 +64,14 @@ class Watch:
     def __init__(
         self,
         options: HttpOptions,
+        cluster_id: str,
         parameters: list[tuple[str, str | int]],
         floor: int,
         max_drift: float,
         raise_floors: Callable[[int], None],
     ) -> None:
         self._options, self._max_drift, self._raise_floors = options, max_drift, raise_floors
+        self._cluster_id = cluster_id
         self._query, self._floor = urlencode(parameters, errors="surrogateescape"), floor
         # _received are the changes up to _latest that the caller has not taken.
         self._received, self._has_news = Changes(), asyncio.Event()
@@ -89,7 +91,7 @@ class Watch:
             for attempt, url in enumerate(itertools.cycle(urls), 1):
                 try:
                     async with send_request(
-                        self._options, url, f"/v1/watch?{self._query}&after={self._floor}"
+                        self._options, url, f"/v1/watch?{self._query}&after={self._floor}", self._cluster_id
                     ) as reply:
                         await self._follow_stream(url, *reply)
                 except RETRIED_ERRORS as error:
@@ -149,7 +151,7 @@ class Watch:
             await asyncio.sleep(interval_seconds)
             # The stream's own failure ends the watch.
             with contextlib.suppress(FreshpathError, *RETRIED_ERRORS):
-                async with send_request(self._options, url, "/v1/watch/clock") as (reading, _):
+                async with send_request(self._options, url, "/v1/watch/clock", self._cluster_id) as (reading, _):
                     probes[:] = [*probes[-3:], reading]
             budget_ms = self._latest.budget_ms if self._latest else 0
             interval_seconds = min(PROBE_BUDGET_COUNT * budget_ms / 1000 or 1, MAX_PROBE_INTERVAL_SECONDS)
