@@ -161,6 +161,75 @@ func TestFrozenGatewayExtendsNoDeadline(t *testing.T) {
 	})
 }
 
+// The first commit reaches the leader after the second, and before its deadline by the leader's clock. The longest
+// freeze closes every connection.
+func TestFrozenLeaderOrdersNoExpiredCommitBehindLaterOne(t *testing.T) {
+	const timeout = 400 * time.Millisecond
+	for _, duration := range []time.Duration{timeout + 50*time.Millisecond, 2 * time.Second, 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			database := &fakeDatabase{values: []string{}}
+			c := startFleet(t, database, 0, 2, nil)
+			env, freezeHost := c.replaceEnvironment(t, "source")
+			RegisterService(env, database)
+			testenv.Serve(t, env)
+			time.Sleep(5 * time.Second)
+			submitValue := func(forwarder *Forwarder, value string, timeout time.Duration) <-chan commit.Result {
+				request := newRequest(1, 1)
+				request.ID, request.IsFirstAttempt, request.Writes[0].Value = []byte(value), true, []byte(value)
+				request.Deadline = forwarder.env.Clock.Now().Add(timeout)
+				return submitRequest(forwarder.NewSequence(), request)
+			}
+			c.delayLink("cache-0", "source", duration+timeout-50*time.Millisecond)
+			submitValue(c.forwarders[0], "expired", timeout)
+			freezeHost(duration)
+			time.Sleep(10 * time.Millisecond)
+			result := <-submitValue(c.forwarders[1], "later", commit.MaxOrderingDelay)
+			require.Equal(t, commit.OutcomeCommitted, result.Outcome, "duration=%v: %s", duration, result.Reason)
+			time.Sleep(20 * time.Second)
+			database.mutex.Lock()
+			defer database.mutex.Unlock()
+			require.Equal(t, []string{"later"}, database.values, "duration=%v", duration)
+		})
+	}
+}
+
+// The clocks have any offset and rates within MaxDrift, each frame has any delay, and the sender reconnects and restarts.
+func TestLeaderFindsOnlyRealFreezes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var now, frozenDuration time.Duration
+		advanceTime := func(label string) time.Duration {
+			duration := time.Duration(rapid.Int64Range(0, 1000).Draw(t, label)) * time.Millisecond
+			now += duration
+			return duration
+		}
+		drawClock := func() func(time.Duration) clock.Time {
+			offset, rate := rapid.Int64Range(1, 1e15).Draw(t, "offset"), 1+freshness.MaxDrift*float64(rapid.IntRange(-1, 1).Draw(t, "drift"))
+			return func(elapsed time.Duration) clock.Time { return clock.Time(offset + int64(rate*float64(elapsed))) }
+		}
+		readSender, readLeader := drawClock(), drawClock()
+		leader, header := leaderClock{senders: map[string]senderClock{}}, attemptsHeader{clockID: 1}
+		for range rapid.IntRange(1, 20).Draw(t, "frameCount") {
+			header.echo = readLeader(now - frozenDuration)
+			advanceTime("downstreamDelay")
+			receivedAt := readSender(now)
+			switch rapid.SampledFrom([]string{"", "freeze", "reconnect", "restart"}).Draw(t, "event") {
+			case "freeze":
+				frozenDuration += advanceTime("freeze")
+			case "reconnect":
+				header.echo = 0
+			case "restart":
+				header.echo, header.clockID, readSender = 0, header.clockID+1, drawClock()
+			}
+			advanceTime("held")
+			header.probe = readSender(now)
+			header.held = header.probe.Sub(receivedAt)
+			advanceTime("upstreamDelay")
+			leader.detectFreeze("cache", &header, readLeader(now-frozenDuration))
+			require.LessOrEqual(t, float64(leader.lostDuration), float64(frozenDuration)*(1+freshness.MaxDrift)+float64(time.Microsecond))
+		}
+	})
+}
+
 // The two clocks have any offset and rates within MaxDrift, and each frame has any delay.
 func TestConvertedDeadlineIsNeverLater(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -184,7 +253,7 @@ func TestConvertedDeadlineIsNeverLater(t *testing.T) {
 		}
 		deadline := now + drawDuration("timeout")
 		sent := attempt{Batch: Batch{Number: 1, FirstPending: 1}, deadline: readSender(deadline)}
-		_, received, err := decodeAttempts(sent.appendTo(appendAttemptsHeader(nil, 0, l.probe), l.probeReceivedAt))
+		_, received, err := decodeAttempts(sent.appendTo((&attemptsHeader{echo: l.probe}).appendTo(nil), l.probeReceivedAt))
 		require.NoError(t, err)
 		require.Less(t, received[0].deadline, readReceiver(deadline))
 	})

@@ -13,7 +13,8 @@
 //   - A transaction takes effect at most once, and those of one Sequence in the order of their submission, including
 //     those whose outcome is unknown (TestSequencesSurviveRandomFaults, TestSequencesSurviveGatewayFaults).
 //   - A transaction takes its position in the commit order by its deadline or never (TestConvertedDeadlineIsNeverLater,
-//     TestTransactionStartsByItsDeadlineOrNever, TestDelayedWriteNeverOverwritesLaterOne).
+//     TestTransactionStartsByItsDeadlineOrNever, TestDelayedWriteNeverOverwritesLaterOne). If the leader's clock has stood still,
+//     it follows no transaction that was sent a round trip after that deadline (TestFrozenLeaderOrdersNoExpiredCommitBehindLaterOne).
 //   - The first attempt of a write does not overwrite what its client wrote after a retry through another cache, whether
 //     the cache or only the connection has ended (TestAbandonedWriteNeverOverwritesLaterOne, TestRetryWaitsForHeldAttempt),
 //     or through the same one (TestAbandonedWriteIsNotOrderedBehindAnotherConnection).

@@ -13,7 +13,7 @@ import (
 // The frames of wire.ServiceCommit. A clock reading in a frame is a probe: its receiver only echoes it.
 // Each header, attempt and reply has a codec.Fields list. A Relay does not forward the fields that it does not know.
 const (
-	// kindAttempts goes toward the leader: the sender's probe, an echoed probe, and attempts whose timeouts count
+	// kindAttempts goes toward the leader: an attemptsHeader, and attempts whose timeouts count
 	// from the echoed probe. Without attempts it is a ping, which is answered at once.
 	kindAttempts wire.Kind = iota + 1
 	// kindReplies comes back: a replyHeader and replies.
@@ -81,15 +81,31 @@ func subtractDrift(duration time.Duration) time.Duration {
 	return max(0, time.Duration((1-2*freshness.MaxDrift)*float64(duration)))
 }
 
-func appendAttemptsHeader(buffer []byte, probe, echo clock.Time) []byte {
-	return codec.EndFields(codec.AppendUint(codec.AppendUint(buffer, probe), echo))
+type attemptsHeader struct {
+	// held is the time from the arrival of echo until probe.
+	probe, echo clock.Time
+	held        time.Duration
+	// clockID is random for each process. It and held are zero in a frame of an earlier release.
+	clockID uint64
+}
+
+// The fields of an attemptsHeader.
+const (
+	tagHeld codec.Tag = iota + 1
+	tagClockID
+)
+
+func (h *attemptsHeader) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, h.probe), h.echo)
+	return codec.EndFields(codec.AppendUintField(codec.AppendUintField(buffer, tagHeld, h.held), tagClockID, h.clockID))
 }
 
 // decodeAttempts returns attempts that alias payload.
-func decodeAttempts(payload []byte) (probe clock.Time, attempts []attempt, _ error) {
+func decodeAttempts(payload []byte) (header attemptsHeader, attempts []attempt, _ error) {
 	decoder := codec.NewDecoder(payload)
 	probe, echo := clock.Time(decoder.ReadUint()), clock.Time(decoder.ReadUint())
-	decoder.SkipFields()
+	fields := decoder.ReadFields()
+	header = attemptsHeader{probe: probe, echo: echo, held: fields.GetDuration(tagHeld), clockID: fields.GetUint(tagClockID)}
 	for len(decoder.GetRemaining()) > 0 {
 		next := attempt{
 			ordinal: decoder.ReadUint(), cost: int(decoder.ReadBoundedUint(wire.MaxPayloadBytes)), writeDelay: decoder.ReadDuration(), roundTrip: decoder.ReadDuration(),
@@ -103,7 +119,7 @@ func decodeAttempts(payload []byte) (probe clock.Time, attempts []attempt, _ err
 		}
 		attempts = append(attempts, next)
 	}
-	return probe, attempts, decoder.Finish()
+	return header, attempts, decoder.Finish()
 }
 
 // status describes the path from a gateway or a member to the leader.

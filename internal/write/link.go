@@ -30,6 +30,8 @@ type link struct {
 	node   topology.Node
 	conn   *wire.Conn
 	status status
+	// clockID is that of the uplink.
+	clockID uint64
 	// probe is a reading of the peer's clock from before probeReceivedAt.
 	probe, probeReceivedAt         clock.Time
 	sentAt, receivedAt, pingSentAt clock.Time
@@ -46,6 +48,9 @@ type link struct {
 	congestion    congestionLimit
 	// probeWallTime is the replyHeader.wallTime of probe.
 	probeWallTime int64
+	// needsLaterProbe says that the peer's clock has stood still, and that it may detect that only after probe. It would
+	// then shorten every deadline that counts from probe.
+	needsLaterProbe bool
 }
 
 // sendAttempts divides a long list into frames. The receiver answers no attempt before its whole frame has arrived.
@@ -74,7 +79,8 @@ func (l *link) sendFrame(attempts []attempt, now clock.Time) {
 	l.sentAt = max(l.sentAt+1, now)
 	backlogBytes, frameBytes := l.conn.GetBacklogBytes(), 0
 	if err := l.conn.SendInline(kindAttempts, func(buffer []byte) []byte {
-		buffer = appendAttemptsHeader(buffer, l.sentAt, l.probe)
+		header := attemptsHeader{probe: l.sentAt, echo: l.probe, held: max(0, now.Sub(l.probeReceivedAt)), clockID: l.clockID}
+		buffer = header.appendTo(buffer)
 		for _, next := range attempts {
 			if now >= next.deadline || backlogBytes+frameBytes >= maxBacklogBytes || !next.isConfirmation && !l.congestion.admitsAttempt(frameBytes) {
 				next.cancel()
@@ -126,9 +132,12 @@ func (l *link) recordFrame(header *replyHeader, replyCount int, now clock.Time) 
 	}
 	// A probe that was delayed would shorten every timeout by its delay, so the previous one stays. A delay
 	// above the round trip is impossible: the peer's clock has stood still, and the previous probe is void.
-	if delay := subtractDrift(now.Sub(l.probeReceivedAt)) - header.probe.Sub(l.probe); l.probe == 0 || delay <= 0 || delay > l.roundTrip {
+	delay := subtractDrift(now.Sub(l.probeReceivedAt)) - header.probe.Sub(l.probe)
+	followsFreeze := l.probe != 0 && delay-l.roundTrip >= minFreezeDuration
+	if l.probe == 0 || delay <= 0 || delay > l.roundTrip || l.needsLaterProbe {
 		l.probe, l.probeReceivedAt, l.maxProbeDelay, l.probeWallTime = header.probe, now, l.roundTrip, header.wallTime
 	}
+	l.needsLaterProbe = followsFreeze || l.needsLaterProbe && l.isPinging
 }
 
 // measureFreeze precedes recordFrame. It returns the least time for which this node's clock has stood still since the last probe.

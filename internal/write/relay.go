@@ -7,7 +7,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
-	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -21,9 +20,7 @@ type Relay struct {
 	origins    map[uint64]*downlink
 	queued     []attempt
 	queuedCost int
-	// freezeDuration is the sum of the recent freezes of this node's clock, of which the last was detected at freezeDetectedAt.
-	freezeDuration   time.Duration
-	freezeDetectedAt clock.Time
+	freezes    freezeLog
 }
 
 // NewRelay registers wire.ServiceCommit and returns a Relay that connects in Run.
@@ -58,23 +55,17 @@ func (r *Relay) runStep() {
 
 // correctForFreeze also corrects the attempts that are still to be read, and that count from an earlier probe.
 func (r *Relay) correctForFreeze(duration time.Duration) {
-	now := r.env.Clock.Now()
-	if now.Sub(r.freezeDetectedAt) > pingTimeout+commit.MaxOrderingDelay {
-		r.freezeDuration = 0
-	}
-	r.freezeDuration, r.freezeDetectedAt = r.freezeDuration+duration, now
+	r.freezes.addFreeze(duration, r.env.Clock.Now())
 	for i := range r.queued {
 		r.queued[i].moveEarlier(duration)
 	}
 }
 
-func (r *Relay) addAttempts(attempts []attempt) {
+func (r *Relay) receiveFrame(_ string, _ attemptsHeader, attempts []attempt) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for i := range attempts {
-		if attempts[i].echo <= r.freezeDetectedAt {
-			attempts[i].moveEarlier(r.freezeDuration)
-		}
+		r.freezes.correctAttempt(&attempts[i])
 		r.origins[attempts[i].Session] = attempts[i].origin
 		r.queuedCost += attempts[i].cost
 	}

@@ -70,6 +70,7 @@ type scheduler struct {
 	queues [laneCount]attemptQueue
 	held   holdQueue
 	timer  *time.Timer
+	clock  leaderClock
 	// progressAt is when the Database last answered or was idle.
 	progressAt   clock.Time
 	encodedBatch []byte
@@ -80,14 +81,14 @@ type scheduler struct {
 // RegisterService serves wire.ServiceCommit from database.
 func RegisterService(env *environment.Environment, database Database) {
 	now := env.Clock.Now()
-	s := &scheduler{env: env, database: database}
+	s := &scheduler{env: env, database: database, clock: leaderClock{senders: map[string]senderClock{}}}
 	s.held = newHoldQueue(&s.queues, now)
 	for lane, queue := range laneSettings {
 		queue.limit, queue.allowedRate, queue.reports = queue.minLimit, maxRate, map[uint64]delayReport{}
 		queue.roundStartedAt, queue.updatedAt, queue.nextStartAt = now, now, now
 		s.queues[lane] = queue
 	}
-	s.timer = time.AfterFunc(time.Hour, func() { s.addAttempts(nil) })
+	s.timer = time.AfterFunc(time.Hour, func() { s.receiveFrame("", attemptsHeader{}, nil) })
 	s.timer.Stop()
 	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) { serveDownlink(env, conn, s) })
 }
@@ -116,15 +117,31 @@ func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {
 	return current, changed
 }
 
-func (s *scheduler) addAttempts(attempts []attempt) {
+// correctForFreeze shortens the deadlines of the attempts that wait. The caller holds the mutex.
+func (s *scheduler) correctForFreeze(duration time.Duration) {
+	for lane := range s.queues {
+		for _, queued := range s.queues[lane].attempts {
+			queued.moveEarlier(duration)
+		}
+	}
+	for _, held := range s.held.attempts {
+		held.moveEarlier(duration)
+	}
+}
+
+func (s *scheduler) receiveFrame(senderName string, header attemptsHeader, attempts []attempt) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if duration := s.clock.detectFreeze(senderName, &header, s.env.Clock.Now()); duration > 0 {
+		s.correctForFreeze(duration)
+	}
 	interactive, bulk := &s.queues[laneInteractive], &s.queues[laneBulk]
 	// An import into an otherwise idle cluster delays no other transactions.
 	if bulk.delayTarget = laneSettings[laneBulk].delayTarget; s.env.Clock.Now().Sub(interactive.updatedAt) > time.Second {
 		bulk.delayTarget = interactive.delayTarget
 	}
 	for i := range attempts {
+		s.clock.correctAttempt(&attempts[i])
 		bulk.recordPause(attempts[i].bulkPause, attempts[i].arrivedAt)
 		if next := &attempts[i]; next.isConfirmation {
 			s.held.recordConfirmation(next, s.env.Clock.Now())

@@ -12,7 +12,7 @@ import (
 
 // backend serves wire.ServiceCommit: a scheduler on a member, a Relay on a gateway. No method blocks.
 type backend interface {
-	addAttempts(attempts []attempt)
+	receiveFrame(senderName string, header attemptsHeader, attempts []attempt)
 	// watchStatus returns a channel that is closed when the term or the epoch may have changed.
 	watchStatus() (status, <-chan struct{})
 }
@@ -36,23 +36,24 @@ func serveDownlink(env *environment.Environment, conn *wire.Conn, target backend
 	writer.Go(func() { d.writeReplies(env.Clock, target) })
 	for {
 		kind, payload, readErr := conn.ReadKnownFrame(lastKind)
-		probe, attempts, err := decodeAttempts(slices.Clone(payload))
+		header, attempts, err := decodeAttempts(slices.Clone(payload))
 		if readErr != nil || err != nil || kind != kindAttempts {
 			return d
 		}
 		now := env.Clock.Now()
 		d.mutex.Lock()
-		d.probe, d.probeReceivedAt = probe, now
+		d.probe, d.probeReceivedAt = header.probe, now
 		d.mutex.Unlock()
-		if len(attempts) == 0 {
-			watch.SendSignal(d.wakeups)
-		}
 		delay := max(conn.MeasureInputWait(), env.WriteDelay.GetLongest())
 		for i, next := range attempts {
 			attempts[i].origin, attempts[i].arrivedAt, attempts[i].writeDelay = d, now, max(next.writeDelay, delay)
 			attempts[i].bulkPause = max(next.bulkPause, env.WriteDelay.GetLongestBulkPause())
 		}
-		target.addAttempts(attempts)
+		target.receiveFrame(conn.Peer.Name, header, attempts)
+		// The probe in the answer to a ping follows any freeze that the ping has revealed.
+		if len(attempts) == 0 {
+			watch.SendSignal(d.wakeups)
+		}
 	}
 }
 

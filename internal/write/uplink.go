@@ -3,6 +3,7 @@ package write
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +49,8 @@ type uplink struct {
 	// onFreeze runs under the mutex when this node's clock has stood still for at least duration.
 	onFreeze func(duration time.Duration)
 	timer    *watch.Timer
+	// clockID is attemptsHeader.clockID.
+	clockID uint64
 
 	// mutex also guards the Forwarder or Relay.
 	mutex sync.Mutex
@@ -67,6 +70,7 @@ type uplink struct {
 func newUplink(env *environment.Environment, onReply func(*attemptReply)) *uplink {
 	return &uplink{
 		env: env, onReply: onReply, timer: watch.NewTimer(0), probedLinks: map[string]*link{}, nextSendAt: env.Clock.Now(),
+		clockID: rand.Uint64() | 1,
 	}
 }
 
@@ -95,7 +99,7 @@ func (u *uplink) scheduleStep(dueAt, now clock.Time) {
 
 func (u *uplink) runLink(node topology.Node, conn *wire.Conn) {
 	now := u.env.Clock.Now()
-	l := &link{conn: conn, node: node, sentAt: now, receivedAt: now}
+	l := &link{conn: conn, node: node, clockID: u.clockID, sentAt: now, receivedAt: now}
 	u.mutex.Lock()
 	u.links = append(u.links, l)
 	slices.SortFunc(u.links, func(a, b *link) int {
@@ -115,7 +119,9 @@ func (u *uplink) runLink(node topology.Node, conn *wire.Conn) {
 		}
 		u.detectFreeze(l, &header, now)
 		answerCount := countAnswers(replies)
-		l.recordFrame(&header, answerCount, now)
+		if l.recordFrame(&header, answerCount, now); l.needsLaterProbe {
+			l.sendPing(now)
+		}
 		u.resendCredit += answerCount
 		u.mutex.Unlock()
 		for i := range replies {

@@ -7,4 +7,4 @@
   On a new connection the peer can have restarted, so the first frame's wall time is compared with that of the previous connection to the same node. A gateway does the same, and shortens the attempts that count from a probe before the freeze.
 - **Test:** `TestFrozenClockExtendsNoExpiry` and `TestFrozenGatewayExtendsNoDeadline` in `internal/write`.
 - **Cost:** one round trip for each client after a freeze, and 9 bytes in each frame of replies. A peer whose wall clock steps forward between two connections passes for a freeze, which refuses the pending writes once.
-- **What remains:** the ordering deadline assumes that the leader's clock runs. A cache also learns nothing if it first reaches a node that it never knew, or one whose wall clock was set back: it then receives what it would without a freeze.
+- **What remains:** the leader [finds its own freeze](frozen-leader-orders-expired-commit.md) only in later frames. A cache learns nothing if it first reaches a node that it never knew, or one whose wall clock was set back: it then receives what it would without a freeze.
