@@ -7,6 +7,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 // minHazardSweepCount is the size from which hazards removes finished reads.
@@ -65,13 +66,16 @@ func (h *hazards) recordRead(j *job, c *command, added barrier) {
 			h.viewReads[route.Path] = h.viewReads[route.Path].mergeWith(added)
 			continue
 		}
-		key := j.Batch.Items[i].Key
-		if c.kind == kindFRange {
-			key = keyspace.GetPartitionPrefix(key)
-		}
-		hash := xxh3.Hash(key)
+		hash := hashReadKey(c, j.Batch.Items[i].Key)
 		h.keyReads[hash] = h.keyReads[hash].mergeWith(added)
 	}
+}
+
+func hashReadKey(c *command, key []byte) uint64 {
+	if c.kind == kindFRange {
+		key = keyspace.GetPartitionPrefix(key)
+	}
+	return xxh3.Hash(key)
 }
 
 func (h *hazards) setBarrier(w *write) {
@@ -80,9 +84,12 @@ func (h *hazards) setBarrier(w *write) {
 	}
 	for i := range w.request.Writes {
 		key := w.request.Writes[i].Key
-		w.barrier = w.barrier.mergeWith(h.keyReads[xxh3.Hash(key)])
-		if prefix := keyspace.GetPartitionPrefix(key); prefix != nil {
-			w.barrier.lookupSequence = max(w.barrier.lookupSequence, h.keyReads[xxh3.Hash(prefix)].lookupSequence)
+		for _, read := range [...][]byte{key, keyspace.GetPartitionPrefix(key)} {
+			hash := xxh3.Hash(read)
+			last := h.keyReads[hash]
+			if w.barrier = w.barrier.mergeWith(last); last.lookupSequence != 0 {
+				w.readHashes = append(w.readHashes, hash)
+			}
 		}
 	}
 	for _, path := range w.paths.Written {
@@ -118,15 +125,41 @@ func (q *queue) hasPassed(b barrier) bool {
 	return true
 }
 
-// listOvertakenReads returns the reads of those jobs whose keys a later write of the connection may have changed.
-func (q *queue) listOvertakenReads(jobs []*job) (reads []*service.Read) {
+// collectOvertakenReads returns the hazards of the queued labeled reads that a submitted later write can have changed.
+func (q *queue) collectOvertakenReads() hazards {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, j := range jobs {
-		// A job of session reads is never overtaken by a write of its own keys.
-		if j.firstSequence+uint64(j.encodedCount) < q.overtakenSequence && !j.Batch.RequiresFresh && !j.isTransaction {
-			reads = append(reads, &j.Read)
+	if q.overtakenSequence <= q.encodedSequence {
+		return hazards{}
+	}
+	h := hazards{keyReads: map[uint64]barrier{}, viewReads: map[service.PathID]barrier{}}
+	for _, j := range q.jobs {
+		for _, w := range j.writes {
+			if !w.isSubmitted || w.barrier.lookupSequence <= q.encodedSequence {
+				continue
+			}
+			for _, hash := range w.readHashes {
+				h.keyReads[hash] = h.keyReads[hash].mergeWith(w.barrier)
+			}
+			for _, path := range w.paths.Written {
+				h.viewReads[path] = h.viewReads[path].mergeWith(w.barrier)
+			}
 		}
 	}
-	return reads
+	return h
+}
+
+// listItems returns the items of a labeled read that precede their lookupSequence in h.
+func (h *hazards) listItems(j *job, commandIndex int) (items []*lookup.Item) {
+	c := &j.commands[commandIndex]
+	for i := int(c.start); i < int(c.end) && h.keyReads != nil && !c.kind.isSessionRead(); i++ {
+		last := h.viewReads[j.Routes[i].Path]
+		if !j.Routes[i].IsView {
+			last = h.keyReads[hashReadKey(c, j.Batch.Items[i].Key)]
+		}
+		if j.firstSequence+uint64(commandIndex) < last.lookupSequence {
+			items = append(items, &j.Batch.Items[i])
+		}
+	}
+	return items
 }

@@ -57,13 +57,15 @@ func TestRepeatOfAgedReadDoesNotSeeLaterWrite(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
 		f.cache.SetRows("order:a", "placed", "order:b", "placed")
 		f.cache.SetBehavior(fakecache.Behavior{GetCommitDelay: delayCommits(time.Second), Age: time.Second})
-		c.sendCommands("SET rec:a 1", "FGET order:a", "FGET order:b", "SET order:a paid")
+		c.sendCommands("SET rec:a 1", "FGET order:c", "FGET order:a", "FGET order:b", "SET order:a paid")
 		synctest.Wait()
+		f.cache.SetRows("order:c", "shipped")
 		// The repeat ends after the second write has committed.
 		f.cache.SetBehavior(fakecache.Behavior{GetReadDelay: delayKeys(time.Millisecond, "order")})
-		replies := c.readReplies(4)
-		require.Regexp(t, `^\[refused .*a later write of the connection`, replies[1])
-		require.Regexp(t, `^\[fresh placed `, replies[2], "the repeat renews an unchanged row")
-		require.Equal(t, "OK", replies[3])
+		replies := c.readReplies(5)
+		require.Regexp(t, `^\[fresh shipped `, replies[1], "the connection does not write this key")
+		require.Regexp(t, `^\[refused .*a later write of the connection`, replies[2])
+		require.Regexp(t, `^\[fresh placed `, replies[3], "the repeat renews an unchanged row")
+		require.Equal(t, "OK", replies[4])
 	})
 }

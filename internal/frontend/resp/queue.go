@@ -164,7 +164,7 @@ func (c *connection) appendJob(j *job) (isFirst bool) {
 
 // submitWrite requires queue.mutex.
 func (c *connection) submitWrite(w *write) {
-	c.queue.overtakenSequence = max(c.queue.overtakenSequence, w.barrier.lookupSequence)
+	w.isSubmitted, c.queue.overtakenSequence = true, max(c.queue.overtakenSequence, w.barrier.lookupSequence)
 	c.sequence.Submit(&w.request, func(result commit.Result) {
 		w.result.CompareAndSwap(nil, &result)
 		signal(c.queue.progressed)

@@ -49,9 +49,14 @@ func (j *job) needsRepeat(c *command, item *lookup.Item, floor freshness.CommitI
 type repeater struct {
 	service.Repeat
 	// commands have keys in the Repeat.
-	commands []*command
+	commands []repeatedCommand
 	// isOneByOne is set once the values of several commands did not fit one read.
 	isOneByOne bool
+}
+
+type repeatedCommand struct {
+	job   *job
+	index int
 }
 
 // repeatReads serves the first command of jobs, and with it the following ones that need a repeat.
@@ -78,15 +83,21 @@ func (r *repeater) repeatReads(c *connection, jobs []*job) {
 	hasTimedOut := c.server.service.ReadAgain(c.ctx, &r.Repeat, head.deadline)
 	isShared := len(r.commands) > 1 && isOversized(&r.Batch)
 	r.isOneByOne = r.isOneByOne || isShared
-	overtaken := c.queue.listOvertakenReads(jobs)
-	r.RefuseChangedAnswers(overtaken)
+	overtaken := c.queue.collectOvertakenReads()
+	overtakenItems, overtakenReads := map[*lookup.Item]bool{}, map[*service.Read]bool{}
+	for _, repeated := range r.commands {
+		for _, item := range overtaken.listItems(repeated.job, repeated.index) {
+			overtakenItems[item], overtakenReads[&repeated.job.Read] = true, true
+		}
+	}
+	r.RefuseChangedAnswers(overtakenItems)
 	// A refusal can be due to another command's size or deadline.
 	c.server.service.ReplaceAnswers(&r.Repeat, func(read *service.Read) bool {
-		return (isShared || hasTimedOut && read != &head.Read) && !slices.Contains(overtaken, read)
+		return (isShared || hasTimedOut && read != &head.Read) && !overtakenReads[read]
 	})
 	for _, repeated := range r.commands {
-		if repeated.repeatCount < math.MaxUint8 {
-			repeated.repeatCount++
+		if count := &repeated.job.commands[repeated.index].repeatCount; *count < math.MaxUint8 {
+			*count++
 		}
 	}
 }
@@ -106,7 +117,7 @@ func (r *repeater) collectKeys(jobs []*job, floors service.PathFloors, now clock
 			case len(r.Batch.Items)+int(c.end-c.start) > keyspace.MaxBatchKeys:
 				return
 			default:
-				r.collectCommand(j, c, &floors, now)
+				r.collectCommand(j, i, &floors, now)
 				if r.isOneByOne || len(r.Batch.Items) >= maxRepeatedKeys {
 					return
 				}
@@ -116,7 +127,8 @@ func (r *repeater) collectKeys(jobs []*job, floors service.PathFloors, now clock
 }
 
 // collectCommand adds every key that shares its as-of with one that needs a repeat.
-func (r *repeater) collectCommand(j *job, c *command, floors *service.PathFloors, now clock.Time) {
+func (r *repeater) collectCommand(j *job, commandIndex int, floors *service.PathFloors, now clock.Time) {
+	c := &j.commands[commandIndex]
 	getFloor := func(i int) freshness.CommitIndex {
 		if c.kind.isSessionRead() {
 			return max(j.Batch.Items[i].Floor, floors.GetFloor(j.Routes[i].Path))
@@ -128,7 +140,7 @@ func (r *repeater) collectCommand(j *job, c *command, floors *service.PathFloors
 	}
 	needsRepeat := func(i int) bool { return j.needsRepeat(c, &j.Batch.Items[i], getFloor(i), now) }
 	if r.AddRequest(&j.Read, int(c.start), int(c.end), getFloor, needsRepeat) > 0 {
-		r.commands = append(r.commands, c)
+		r.commands = append(r.commands, repeatedCommand{j, commandIndex})
 	}
 	if c.kind.isSessionRead() {
 		j.raiseFloors(c, floors)

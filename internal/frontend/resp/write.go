@@ -37,7 +37,11 @@ type write struct {
 	paths         service.AffectedPaths
 	// barrier precedes the submission.
 	barrier barrier
-	result  atomic.Pointer[commit.Result]
+	// readHashes are the entries of hazards.keyReads that have a labeled read of its keys.
+	readHashes []uint64
+	// isSubmitted is guarded by queue.mutex.
+	isSubmitted bool
+	result      atomic.Pointer[commit.Result]
 }
 
 // addWrite adds a transaction. commit.Sequence reports an invalid one.

@@ -104,15 +104,12 @@ func (s *Service) ReadAgain(ctx context.Context, repeat *Repeat, deadline time.T
 	return ctx.Err() != nil
 }
 
-// RefuseChangedAnswers follows ReadAgain. For the keys of reads, the repeat may only renew the age of an answer.
-func (p *Repeat) RefuseChangedAnswers(reads []*Read) {
+// RefuseChangedAnswers follows ReadAgain. For items, which are of the repeated reads, it may only renew the age of an answer.
+func (p *Repeat) RefuseChangedAnswers(items map[*lookup.Item]bool) {
 	for _, group := range p.groups {
-		if !slices.Contains(reads, group.read) {
-			continue
-		}
 		for i := group.start; i < group.end; i++ {
-			repeated, earlier := &p.Batch.Items[i].Answer, &group.read.Batch.Items[p.itemIndexes[i]].Answer
-			if repeated.State == lookup.StateAnswered && (earlier.State != lookup.StateAnswered ||
+			repeated, earlier := &p.Batch.Items[i].Answer, &group.read.Batch.Items[p.itemIndexes[i]]
+			if items[earlier] && repeated.State == lookup.StateAnswered && (earlier.State != lookup.StateAnswered ||
 				repeated.Found != earlier.Found || repeated.Version != earlier.Version ||
 				!bytes.Equal(repeated.Value, earlier.Value)) {
 				repeated.RefuseWithCode(lookup.CodeBudgetExceeded, "the answer aged behind earlier commands of this "+
