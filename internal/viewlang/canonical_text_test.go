@@ -1,6 +1,10 @@
 package viewlang
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestDeclaredScalarHasOneText(t *testing.T) {
 	const (
@@ -17,8 +21,29 @@ func TestDeclaredScalarHasOneText(t *testing.T) {
 		`'at ' + row.a`:                   `"at 2027-01-09T22:30:00+00:00"`,
 		`row.a ?? 'never'`:                `"2027-01-09T22:30:00+00:00"`,
 		`string(row.other ?? row.a)`:      `"never"`,
-		`row.id[:8]`:                      `"a0eebc99"`,
+		`row.id[:8]`:                      `"A0EEBC99"`,
 		`[row.a, keyText(row.a)[:10]]`:    `["2027-01-10T00:30:00+02:00","2027-01-10"]`,
 		`row.names[row.id]`:               `"found"`,
 	})
+}
+
+func TestJoinOfABaseTableKeepsTheSpellingOfAWholeValue(t *testing.T) {
+	const at, id = "2027-01-10T00:30:00+02:00", "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11"
+	for placeholder, expected := range map[string]string{
+		"row.id ?? 'none'": id, "string(row.id)": id,
+		"row.at": at, "row.at ?? 'none'": at, "string(row.at)": at, "'x' + string(row.at ?? 'none')": "x" + at,
+		"row.at[:10]": "2027-01-09", "string(row.at)[:10]": "2027-01-09",
+	} {
+		definition, _, mistake := compileView(t,
+			minimalView+"members: {row: {at: timestamptz, id: uuid}}\njoin: {j: \"u:<"+placeholder+">\"}",
+			map[string]*Schema{"t": NewEmbeddedSchema(), "u": NewEmbeddedSchema()})
+		require.Empty(t, mistake)
+		var actual string
+		row := Input{Value: []byte(`{"at":"` + at + `","id":"` + id + `"}`), Version: 1}
+		definition.AcquireEvaluator().Evaluate(nil, []byte("t:1"), row, func(_ int, key []byte) Input {
+			actual = string(key)
+			return Input{}
+		})
+		require.Equal(t, "u:"+expected, actual, placeholder)
+	}
 }

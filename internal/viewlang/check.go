@@ -28,6 +28,8 @@ type checker struct {
 	usesRevisedSemantics bool
 	// usesCanonicalText says that a row depends on Definition.HasCanonicalText. It changes TypeText too.
 	usesCanonicalText bool
+	// joinsBaseKeys is set while a join of keys that their writers have spelled is compiled.
+	joinsBaseKeys bool
 }
 
 func (c *checker) takeTypeStep() bool {

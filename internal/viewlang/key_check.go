@@ -112,7 +112,9 @@ func (t *valueType) getKeyPartType() *valueType {
 
 func (c *checker) checkJoin(join *Join, input *Schema) {
 	d, t := c.definition, join.key
+	c.joinsBaseKeys = input.key == nil || len(input.key.parts) > 0 && input.key.parts[0].keyColumn != ""
 	key := c.expandKey(t)
+	c.joinsBaseKeys = false
 	d.readBoundaries |= d.copiedBoundaries
 	layout := input.key
 	segments, isAligned := c.alignTemplate(t.template, key.literals, input)
