@@ -34,7 +34,7 @@ type restoreCommand struct {
 	standaloneFlag
 	DryRun     bool          `help:"Verify the file, without a cluster."`
 	KeepConfig bool          `help:"Keep the new cluster's configuration, which must have the backup's tables."`
-	FirstIndex uint64        `help:"A commit index above all that the original cluster has given (default: the microseconds since 1970)." placeholder:"N"`
+	FirstIndex uint64        `help:"A commit index above all that the original cluster has given (default: the microseconds since 1970). The nodes' clocks can raise it." placeholder:"N"`
 	Timeout    time.Duration `default:"30s" help:"How long to wait for the source, and for the nodes to confirm the configuration."`
 }
 
@@ -76,6 +76,9 @@ func (c *restoreCommand) Run(ctx context.Context) (err error) {
 	defer func() { _ = run.input.Close() }()
 	if c.DryRun {
 		return nil
+	}
+	if err := run.raiseFirstIndex(ctx, document.Topology); err != nil {
+		return c.wrapRefusal(err)
 	}
 	httpAddress, err := run.initializeSource(ctx, document.Topology)
 	if err != nil {
@@ -133,6 +136,28 @@ func (r *restoreRun) verifyRows(ctx context.Context, cfg *config.Config) error {
 	r.header, r.rowCount = reader.Header, verified.rowCount
 	printSnapshotSummary(&verified, r.header)
 	return nil
+}
+
+// raiseFirstIndex takes the median of the nodes' wall clocks into account, so that one machine's slow clock cannot repeat
+// the indexes of the original cluster.
+func (r *restoreRun) raiseFirstIndex(ctx context.Context, placement *topology.Map) error {
+	var addresses []string
+	for _, listed := range placement.ListAllNodes() {
+		addresses = append(addresses, listed.HTTPAddress)
+	}
+	statuses, failures := node.FetchStatuses(ctx, addresses)
+	var indexes []freshness.CommitIndex
+	for i, status := range statuses {
+		if failures[i] == nil {
+			indexes = append(indexes, freshness.CommitIndex(max(0, status.WallTime.UnixMicro())))
+		}
+	}
+	if len(indexes) == 0 {
+		return fmt.Errorf("no node has reported its clock: %w", errors.Join(failures...))
+	}
+	slices.Sort(indexes)
+	r.state.FirstIndex = max(r.state.FirstIndex, indexes[len(indexes)/2])
+	return r.state.Validate()
 }
 
 // initializeSource returns the HTTP address of a member that has the cluster's settings. It accepts a source that is

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,7 +27,9 @@ func TestRestoreRefusesOnlyLostFloors(t *testing.T) {
 	require.NoError(t, err)
 
 	c := startUninitializedCluster(t, localcluster.Options{ConfigFile: writeFile(t, dataConfig)})
-	c.requireSuccess("restore --timeout 1m " + fileName)
+	// The flag stands in for a slow clock of the command's machine.
+	startedAt := time.Now()
+	c.requireSuccess(fmt.Sprintf("restore --timeout 1m --first-index %d %s", startedAt.Add(-time.Hour).UnixMicro(), fileName))
 	// waitForOutcome returns the version of the row, and the code of a final refusal.
 	waitForOutcome := func(floor freshness.CommitIndex) (freshness.CommitIndex, string) {
 		var reply struct {
@@ -46,7 +49,7 @@ func TestRestoreRefusesOnlyLostFloors(t *testing.T) {
 	}
 	version, code := waitForOutcome(reader.Header.AsOf)
 	require.Empty(t, code, "the backup's as-of")
-	require.NotZero(t, version)
+	require.Greater(t, int64(version), startedAt.UnixMicro(), "the nodes' clocks raise the first index")
 	_, code = waitForOutcome(version)
 	require.Empty(t, code, "the version of a restored row")
 	_, code = waitForOutcome(reader.Header.AsOf + 1)

@@ -55,7 +55,7 @@ func (s RestoreState) Validate() error {
 		return newRefusal("marker_key=%.80q is not the key of a marker", s.MarkerKey)
 	case s.FirstIndex <= s.AsOf || s.FirstIndex > MaxFirstIndex:
 		return newRefusal("first_index=%d must be above the backup's as_of=%d and at most %d; "+
-			"correct this machine's clock, or pass --first-index to `restore`", s.FirstIndex, s.AsOf, MaxFirstIndex)
+			"correct the machines' clocks, or pass --first-index to `restore`", s.FirstIndex, s.AsOf, MaxFirstIndex)
 	}
 	return nil
 }

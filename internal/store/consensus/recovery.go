@@ -48,6 +48,7 @@ func (n *Node) buildLogStatus(observedPosition freshness.CommitIndex) recovery.L
 		IsCounted: n.recovery.GetPhase() == recovery.PhaseTrusted && n.learner.maxCountedIndex == math.MaxUint64,
 		IsLeader:  isLeader, IsLearner: n.learner.isLearner && !isLeader, Members: n.membership.describeMembers(),
 		SourceNames: listSourceNames(n.env.Topology.Load()), ClusterDialerNames: n.listClusterDialerNames(),
+		WallSeconds: n.env.Clock.ReadWallTime().Unix(),
 	}
 }
 

@@ -155,6 +155,15 @@ func TestRevocationLastsInEveryWaitingState(t *testing.T) {
 	}
 }
 
+func TestEpochFollowsTheLatestClockOfTheMembers(t *testing.T) {
+	s := newScenario(8, "a", "b", "c")
+	s.Links["c"], s.others["b"].WallSeconds = LinkClosed, startTime.Add(time.Hour).Unix()
+	m, _ := s.startUntrusted()
+	effects, err := m.DeclareLost("c", &s.View)
+	require.NoError(t, err)
+	require.Greater(t, ComputeEpoch(effects.AbstentionTerm), uint64(s.others["b"].WallSeconds))
+}
+
 func (s *scenario) setEvidence(commitIndex uint64) {
 	s.ClusterID, s.disk.Evidence = "cluster",
 		raftlog.Evidence{ClusterHash: xxh3.HashString("cluster"), CommitIndex: commitIndex}

@@ -51,6 +51,8 @@ type LogStatus struct {
 	SourceNames []string `json:"source_names"`
 	// ClusterDialerNames are further members whose reports the start of a new cluster needs.
 	ClusterDialerNames []string `json:"cluster_dialer_names"`
+	// WallSeconds is the member's wall clock since 1970, or zero from an earlier release.
+	WallSeconds int64 `json:"wall_seconds,omitempty"`
 }
 
 // Report is a member's answer to a Poll.
@@ -92,6 +94,8 @@ type reportSummary struct {
 	hasBranched     bool
 	isReplaying     bool
 	historyConflict string
+	// wallSeconds is the latest LogStatus.WallSeconds.
+	wallSeconds int64
 	// members is the latest membership.
 	members Members
 }
@@ -102,7 +106,7 @@ func summarizeReports(reports map[string]Report) (s reportSummary) {
 		s.clusterID, s.maxPosition = max(s.clusterID, answer.ClusterID), max(s.maxPosition, answer.MaxPosition)
 		s.term, s.applied = max(s.term, answer.Term), findLaterIndex(s.applied, newEpochIndex(answer.Applied))
 		s.hasLeader, s.hasQuarantine = s.hasLeader || answer.IsLeader, s.hasQuarantine || answer.HasQuarantine
-		s.observedPosition = max(s.observedPosition, answer.ObservedPosition)
+		s.observedPosition, s.wallSeconds = max(s.observedPosition, answer.ObservedPosition), max(s.wallSeconds, answer.WallSeconds)
 		s.isReplaying, s.historyConflict = s.isReplaying || answer.IsReplaying, max(s.historyConflict, answer.HistoryConflict)
 		// A learner can hold entries that every voter has lost. No candidate could reach that floor.
 		if !answer.IsLearner && s.floor.IsBefore(answer.Last) {

@@ -137,7 +137,7 @@ func (m *Machine) updateRevokedPosition(r *round) {
 // adoptFloor enters PhaseBelowFloor, or lowers the floor.
 func (m *Machine) adoptFloor(r *round, loss lossKind) {
 	if loss != lossNone {
-		term := ComputeNextEpochTerm(r.term, r.observedPosition, r.view.WallTime)
+		term := ComputeNextEpochTerm(r.term, r.observedPosition, time.Unix(max(r.wallSeconds, r.view.WallTime.Unix()), 0))
 		if loss == lossOfBranch && r.countVoters() == 1 {
 			term |= UndeclaredEpochBit
 		} else if loss == lossOfBranch {
