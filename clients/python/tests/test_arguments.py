@@ -11,6 +11,13 @@ import freshpath
 
 
 class ArgumentTest(unittest.TestCase):
+    def test_client_that_replaces_characters_sends_no_other_key(self) -> None:
+        redis_client = create_redis_mock()
+        redis_client.get_encoder.return_value.encoding_errors = "replace"
+        session = freshpath.Client(redis_client).create_session()
+        with self.assertRaisesRegex(freshpath.InvalidError, "surrogate"):
+            session.get("price:\udcff")
+
     def test_wrong_types(self) -> None:
         redis_client = create_redis_mock()
         create_client: Any = freshpath.Client
@@ -20,7 +27,6 @@ class ArgumentTest(unittest.TestCase):
             ("redis_client has type=redis.asyncio.client.Redis", lambda: create_client(redis.asyncio.Redis())),
             ("redis_client has type=builtins.str", lambda: create_client("redis://:hidden@cache")),
             ("encoding='latin-1'", lambda: create_client(redis.Redis(encoding="latin-1"))),
-            ("encoding_errors='replace'", lambda: create_client(redis.Redis(encoding_errors="replace"))),
             ("element of secrets has type=bytes", lambda: client.resume_cookies({}, secrets=[b"hidden"])),
             ("secrets has type=bytes", lambda: client.resume_cookies({}, secrets=b"hidden")),
             ("secrets is one string", lambda: client.resume_cookies({}, secrets="hidden")),

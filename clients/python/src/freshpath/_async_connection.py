@@ -39,7 +39,7 @@ class AsyncConnection(Connection):
 
     async def call_async(self, *arguments: str | bytes | int, node: Any = None) -> Any:
         try:
-            return await self._redis.execute_command(*arguments, **list_options(node))
+            return await self._redis.execute_command(*self._keep_text_exact(arguments), **list_options(node))
         except CALL_ERRORS as error:
             raise_translated(error)
 

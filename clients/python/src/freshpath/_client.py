@@ -23,13 +23,9 @@ def check_redis_client(redis_client: Any, is_async: bool) -> None:
             f"redis_client has type={actual}, expected a blocking redis.Redis or redis.RedisCluster for a Client, "
             "or one of redis.asyncio for an AsyncClient"
         )
-    # Watches, pages and the other clients use UTF-8, and a replaced character would name another key.
-    encoder = redis_client.get_encoder()
-    if codecs.lookup(encoder.encoding).name != "utf-8" or encoder.encoding_errors not in ("strict", "surrogateescape"):
-        raise InvalidError(
-            f"redis_client has encoding={encoder.encoding!r} and encoding_errors={encoder.encoding_errors!r}, "
-            "expected 'utf-8' and 'strict'"
-        )
+    # Watches, pages and the other clients use UTF-8.
+    if codecs.lookup(encoding := redis_client.get_encoder().encoding).name != "utf-8":
+        raise InvalidError(f"redis_client has encoding={encoding!r}, expected 'utf-8'")
 
 
 def decode_own_token(token: str | None, description: Description) -> dict[str, int]:

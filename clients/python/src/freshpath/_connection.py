@@ -6,7 +6,7 @@ import random
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent import futures
 from dataclasses import dataclass
 from functools import partial
@@ -155,6 +155,7 @@ class Connection:
     def __init__(self, redis_client: Any) -> None:
         self._redis = redis_client
         self._is_cluster = isinstance(redis_client, redis.RedisCluster)
+        self._replaces_characters = redis_client.get_encoder().encoding_errors not in ("strict", "surrogateescape")
         self.http: HttpOptions | None = None
         self.tracer: Any = None
         self._description: Description | None = None
@@ -171,9 +172,15 @@ class Connection:
         nodes = self._redis.get_nodes()
         return sorted(nodes, key=lambda node: (node == failed_node, random.random()))
 
+    def _keep_text_exact(self, arguments: Sequence[str | bytes | int]) -> Sequence[str | bytes | int]:
+        """Raise UnicodeEncodeError where the Redis client would replace a lone surrogate, and so name another key."""
+        if not self._replaces_characters:
+            return arguments
+        return [argument.encode() if isinstance(argument, str) else argument for argument in arguments]
+
     def encode_arguments(self, arguments: list[str | bytes | int]) -> list[bytes]:
         try:
-            return list(map(self._redis.get_encoder().encode, arguments))
+            return list(map(self._redis.get_encoder().encode, self._keep_text_exact(arguments)))
         except (redis.DataError, UnicodeEncodeError) as error:
             raise InvalidError(str(error)) from error
 
@@ -226,7 +233,7 @@ class Connection:
 
     def call_command(self, *arguments: str | bytes | int, node: Any = None) -> Any:
         try:
-            return self._redis.execute_command(*arguments, **list_options(node))
+            return self._redis.execute_command(*self._keep_text_exact(arguments), **list_options(node))
         except CALL_ERRORS as error:
             raise_translated(error)
 
