@@ -39,6 +39,7 @@ type importCommand struct {
 	Encoding      string            `help:"Such as windows-1252 (default: UTF-8, or what a byte order mark says)."`
 	Spaces        rowfile.SpaceRule `enum:"keep,trim," default:"" help:"keep or trim the white space around a CSV value (default: report the row)."`
 	Quotes        rowfile.QuoteRule `enum:"enclose,literal," default:"" help:"Whether quotes enclose CSV fields or are literal (default: as the file shows)."`
+	TitleLines    int               `help:"The first N lines of a CSV file are titles (default: report one that can be a row)." placeholder:"N"`
 	OneHeader     bool              `help:"A later CSV line that has the name of a column is a row (default: report it)."`
 	DryRun        bool              `help:"Check every row, and write nothing."`
 	Resume        bool              `help:"Skip the rows that an interrupted import of the same content has committed."`
@@ -81,7 +82,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		plan.sorted = sorter.New(vfs.Default, os.TempDir())
 		defer plan.sorted.DiscardRows()
 	}
-	plan.options.Quotes, plan.options.HasOneHeader = c.Quotes, c.OneHeader
+	plan.options.Quotes, plan.options.HasOneHeader, plan.options.TitleLineCount = c.Quotes, c.OneHeader, c.TitleLines
 	plan.options.IsValidKey = func(key []byte) bool { return cfg.FindTable(keyspace.GetTable(key)) != nil }
 	plan.options.OnTitle = func(line int, text string) {
 		fmt.Fprintf(os.Stderr, "line %d is skipped as a title: %.80q\n", line, text)

@@ -15,9 +15,9 @@ func (m *mapping) hasLiteralTable() bool { return strings.Contains(m.keyLiterals
 func (m *mapping) checkTitles(header *csvHeader, visit func(Row) error) error {
 	for i, text := range header.titles {
 		line := header.titleLines[i]
-		if m.isPossibleRow(header, header.splitLine(text)) {
+		if line > m.TitleLineCount && m.isPossibleRow(header, header.splitLine(text)) {
 			cause := fmt.Errorf("%.60q is above the header on line %d, and can be a row or a title; "+
-				"move the header above it, or delete it", text, header.line)
+				"move the header above a row, or pass --title-lines %d", text, header.line, header.line-1)
 			if err := visit(Row{Line: line, Err: cause}); err != nil {
 				return err
 			}
@@ -28,9 +28,12 @@ func (m *mapping) checkTitles(header *csvHeader, visit func(Row) error) error {
 	return nil
 }
 
-// isPossibleRow also accepts a damaged row. A spreadsheet pads a title with empty fields, so a line without a value
-// counts only if it names its own table.
+// isPossibleRow also accepts a row with a separator too many. A spreadsheet pads a title with empty fields, so a line
+// without a value counts only if it names its own table.
 func (m *mapping) isPossibleRow(header *csvHeader, record csvRecord) bool {
+	if record.quoteError == nil && len(record.fields) < len(header.names) {
+		return false
+	}
 	row := m.buildRow(0, func(name string) (string, bool, error) {
 		if i := slices.Index(header.names, name); i >= 0 && i < len(record.fields) {
 			return strings.ToValidUTF8(record.fields[i], "?"), true, nil

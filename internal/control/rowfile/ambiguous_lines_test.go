@@ -28,6 +28,15 @@ func TestTitlesAreListedAndSkipped(t *testing.T) {
 	require.Equal(t, []string{"price:{s2}:b=2"}, rows)
 	require.Equal(t, []int{1, 2, 4}, titleLines)
 
+	const dated = "Sunday, January 10, 2030\n"
+	rows, err = describeRows(dated+"store,sku,cents,name\ns2,b,2,x\n", priceOptions)
+	require.NoError(t, err)
+	require.Equal(t, []string{"price:{s2}:b=2"}, rows)
+	options.TitleLineCount = 1
+	rows, err = describeRows(dated+"store,sku,cents\ns2,b,2\n", options)
+	require.NoError(t, err)
+	require.Equal(t, []string{"price:{s2}:b=2"}, rows)
+
 	isPrice := func(key []byte) bool { return bytes.HasPrefix(key, []byte("price:")) }
 	rows, err = describeRows("Exported: today,by Anna\nkey,value\nprice:a,1\n", Options{IsValidKey: isPrice})
 	require.NoError(t, err)

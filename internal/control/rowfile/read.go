@@ -56,6 +56,8 @@ type Options struct {
 	Quotes QuoteRule
 	// HasOneHeader says that a later CSV line with the name of a column is a row, unless it has every required name.
 	HasOneHeader bool
+	// TitleLineCount lines at the start of a CSV file are titles, even if they can be rows.
+	TitleLineCount int
 	// IsValidKey tells a CSV title from a row above the header. Nil accepts every key that has a table.
 	IsValidKey func(key []byte) bool
 	// OnTitle, if set, receives each line above the CSV header that is skipped, and is not blank.
