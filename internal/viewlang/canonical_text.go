@@ -15,10 +15,10 @@ func (t *valueType) hasWriterSpelling() bool {
 // canonicalizeText gives an operand of node, which takes away its type, the text that a SQL column of that type has.
 func (c *compiler) canonicalizeText(node ast.Node, operand *program) *program {
 	t := operand.valueType
-	if !t.hasWriterSpelling() || !c.definition.HasCanonicalText || c.joinsBaseKeys && c.copiesWholeText(node) {
+	if !t.hasWriterSpelling() || !c.definition.HasCanonicalText || c.joinsWrittenKeys && c.copiesWholeText(node) {
 		return operand
 	}
-	c.usesCanonicalText = true
+	c.canonicalTextCount++
 	return operand.convert(node, newStringConverter(func(text string) (any, error) {
 		if canonical, err := t.parseText(text); err == nil {
 			return canonical, nil

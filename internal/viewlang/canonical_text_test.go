@@ -27,16 +27,35 @@ func TestDeclaredScalarHasOneText(t *testing.T) {
 	})
 }
 
-func TestJoinOfABaseTableKeepsTheSpellingOfAWholeValue(t *testing.T) {
+func TestJoinSpellsAWholeValueAsTheJoinedKeyDoes(t *testing.T) {
 	const at, id = "2027-01-10T00:30:00+02:00", "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11"
-	for placeholder, expected := range map[string]string{
-		"row.id ?? 'none'": id, "string(row.id)": id,
-		"row.at": at, "row.at ?? 'none'": at, "string(row.at)": at, "'x' + string(row.at ?? 'none')": "x" + at,
-		"row.at[:10]": "2027-01-09", "string(row.at)[:10]": "2027-01-09",
+	const members, atInUTC = "members: {row: {at: timestamptz, id: uuid}}\n", "2027-01-09T22:30:00+00:00"
+	base := NewEmbeddedSchema()
+	compileSchema := func(input *Schema, fields string) *Schema {
+		_, output, mistake := compileView(t, "from: v:<part>\n"+fields, map[string]*Schema{"v": input})
+		require.Empty(t, mistake)
+		return output
+	}
+	copied := compileSchema(base, members+"key: v:<part>\nselect: {text: string(row.at)}")
+	converted := compileSchema(base, members+"key: v:<string(row.at)>")
+	for _, test := range []struct {
+		joined                *Schema
+		placeholder, expected string
+	}{
+		{base, "row.id ?? 'none'", id},
+		{base, "string(row.id)", id},
+		{base, "row.at", at},
+		{base, "row.at ?? 'none'", at},
+		{base, "'x' + string(row.at ?? 'none')", "x" + at},
+		{base, "row.at[:10]", "2027-01-09"},
+		{base, "string(row.at)[:10]", "2027-01-09"},
+		{copied, "row.at ?? 'none'", at},
+		{converted, "string(row.at)", atInUTC},
+		{compileSchema(converted, "key: v:<part>"), "string(row.at)", atInUTC},
+		{compileSchema(copied, "key: v:<row.text>"), "string(row.at)", atInUTC},
 	} {
-		definition, _, mistake := compileView(t,
-			minimalView+"members: {row: {at: timestamptz, id: uuid}}\njoin: {j: \"u:<"+placeholder+">\"}",
-			map[string]*Schema{"t": NewEmbeddedSchema(), "u": NewEmbeddedSchema()})
+		definition, _, mistake := compileView(t, minimalView+members+`join: {j: "v:<`+test.placeholder+`>"}`,
+			map[string]*Schema{"t": base, "v": test.joined})
 		require.Empty(t, mistake)
 		var actual string
 		row := Input{Value: []byte(`{"at":"` + at + `","id":"` + id + `"}`), Version: 1}
@@ -44,6 +63,6 @@ func TestJoinOfABaseTableKeepsTheSpellingOfAWholeValue(t *testing.T) {
 			actual = string(key)
 			return Input{}
 		})
-		require.Equal(t, "u:"+expected, actual, placeholder)
+		require.Equal(t, "v:"+test.expected, actual, test.placeholder)
 	}
 }

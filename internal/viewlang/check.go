@@ -26,10 +26,10 @@ type checker struct {
 	// usesRevisedSemantics says that the view uses `string`, a checked content, or an equality of objects or of JSON
 	// with a scalar. It changes TypeText, so that an upgrade rebuilds only the views whose rows can differ.
 	usesRevisedSemantics bool
-	// usesCanonicalText says that a row depends on Definition.HasCanonicalText. It changes TypeText too.
-	usesCanonicalText bool
-	// joinsBaseKeys is set while a join of keys that their writers have spelled is compiled.
-	joinsBaseKeys bool
+	// canonicalTextCount counts the conversions of Definition.HasCanonicalText. Any of them changes TypeText too.
+	canonicalTextCount int
+	// joinsWrittenKeys is set while a join of keys that have the spelling of their writers is compiled.
+	joinsWrittenKeys bool
 }
 
 func (c *checker) takeTypeStep() bool {
@@ -65,7 +65,7 @@ func (c *checker) formatTypeText() string {
 	if c.usesRevisedSemantics {
 		text = append(text, "revision 1"...)
 	}
-	if c.usesCanonicalText {
+	if c.canonicalTextCount > 0 {
 		text = append(text, "canonical text"...)
 	}
 	return fmt.Sprintf("%x", sha256.Sum256(text))
@@ -86,9 +86,11 @@ func (c *checker) checkDefinition(inputs map[string]*Schema) *Schema {
 		input := cmp.Or(inputs[d.getTable(i)], uncheckedSchema)
 		if i == 0 {
 			c.bindPattern(input)
+			output.hasCanonicalKey = input.hasCanonicalKey
 		} else {
 			c.checkJoin(&d.Joins[i-1], input)
 		}
+		output.hasCanonicalRow = output.hasCanonicalRow || input.hasCanonicalRow
 		row := input.row.cloneWithPath([]string{name})
 		if declared, isDeclared := d.declarations[name]; isDeclared {
 			row = c.applyDeclaration(row, declared).cloneWithPath(row.path)
@@ -108,9 +110,13 @@ func (c *checker) checkDefinition(inputs map[string]*Schema) *Schema {
 	} else {
 		output.row = c.checkSelection()
 	}
+	previousCount := c.canonicalTextCount
 	if c.checkOutputKey(); output.partType != uncheckedType {
 		output.key = d.key.layout
 	}
+	output.hasCanonicalKey = output.hasCanonicalKey || c.canonicalTextCount > previousCount ||
+		output.hasCanonicalRow && !d.key.usesOnlyKeyParts()
+	output.hasCanonicalRow = output.hasCanonicalRow || output.hasCanonicalKey || c.canonicalTextCount > 0
 	d.isConcatenation, d.ComputedMembers = d.canConcatenate(), d.NewMemberPresence()
 	return output
 }

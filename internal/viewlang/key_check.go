@@ -112,9 +112,9 @@ func (t *valueType) getKeyPartType() *valueType {
 
 func (c *checker) checkJoin(join *Join, input *Schema) {
 	d, t := c.definition, join.key
-	c.joinsBaseKeys = input.key == nil || len(input.key.parts) > 0 && input.key.parts[0].keyColumn != ""
+	c.joinsWrittenKeys = !input.hasCanonicalKey
 	key := c.expandKey(t)
-	c.joinsBaseKeys = false
+	c.joinsWrittenKeys = false
 	d.readBoundaries |= d.copiedBoundaries
 	layout := input.key
 	segments, isAligned := c.alignTemplate(t.template, key.literals, input)

@@ -48,6 +48,8 @@ type Schema struct {
 	key      *keyLayout
 	partType *valueType
 	row      *valueType
+	// hasCanonicalKey and hasCanonicalRow say that a key or a row can hold a result of canonicalizeText.
+	hasCanonicalKey, hasCanonicalRow bool
 }
 
 var uncheckedSchema = &Schema{partType: uncheckedType, row: uncheckedType}

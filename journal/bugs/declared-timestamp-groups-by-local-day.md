@@ -8,7 +8,8 @@
   Only a view that converts such a value gets another fingerprint. If there is one, `cluster finalize` applies the stored configuration again, which builds it beside the served one.
 - **Rejected:** raising `viewSemanticsVersion`, which rebuilds every view and refuses them between old and new nodes. Converting at each read, which would change every copy of such a member, and miss text keys that have the writer's spelling.
 - **A regression of the first fix,** found by a model tester: it also converted UUIDs, and whole values in joins, so `courier:<row.courier ?? 'none'>` missed a key in upper case.
-  A UUID now keeps its text, and so does a whole date or time in a join of a base table (`TestJoinOfABaseTableKeepsTheSpellingOfAWholeValue`).
+  A UUID now keeps its text, and so does a whole date or time in a join, unless the joined key is built from converted text (`TestJoinSpellsAWholeValueAsTheJoinedKeyDoes`).
+  Exempting only base tables was not enough, because a view can copy their keys.
 - **Not changed:** a projection whose two rows copy one instant in two spellings fails as `duplicate_key`, because their outputs differ. Select `string(x)`.
 - **Tests:** `TestDeclaredScalarHasOneText`, `TestCanonicalTextReplacesOnlyAffectedViewsOfAFinalizedCluster`.
 - **Cost:** one more parse for each text operation on such a member, and one rebuild of the views that have one.
