@@ -89,7 +89,7 @@ func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) erro
 		} else if log.table != d.systemTable {
 			continue
 		}
-		byteCount, err := d.applyLog(index, log, min(remainingBytes, log.table.getTransactionLimit()))
+		byteCount, err := d.applyLog(index, log, remainingBytes)
 		// The next log can need as much memory.
 		log.entries, log.content, log.lastNumbers, log.partialRows = nil, nil, nil, nil
 		remainingBytes -= byteCount
@@ -114,9 +114,9 @@ func (d *decoder) addReloadHint(log *changeLog) {
 	}
 }
 
-// applyLog adds the changes of log to the pending ones, and returns their size. If that would exceed maxBytes, it
-// leaves them to a load.
-func (d *decoder) applyLog(index freshness.CommitIndex, log *changeLog, maxBytes int) (byteCount int, err error) {
+// applyLog adds the changes of log to the pending ones, and returns their size. If that would exceed frameBytes or
+// max_transaction_size, it leaves them to a load.
+func (d *decoder) applyLog(index freshness.CommitIndex, log *changeLog, frameBytes int) (byteCount int, err error) {
 	table := log.table
 	if log.changesRemovedLeaf(table) {
 		// Only a connector that received the transaction while it ran has those changes.
@@ -129,14 +129,21 @@ func (d *decoder) applyLog(index freshness.CommitIndex, log *changeLog, maxBytes
 	if table.isLoading() && log.findLastNumber(truncateKey) != 0 {
 		log.problem = "table " + table.Shape.From + " was truncated during a load"
 	}
+	leafBytes := 0
 	if table.needsLeafEntries() {
-		log.addLeafEntries()
+		leafBytes = log.addLeafEntries()
 	}
-	byteCount, err = log.resolveEntries(d.Store, index, maxBytes)
+	maxBytes := min(frameBytes, int(table.MaxTransactionSize))
+	maxNewBytes, maxStagedBytes := maxBytes, maxBytes
+	if table.UsesBindingsRules {
+		// What a load adds to a transaction must not restart that load, which a recurring feed would do without end.
+		maxNewBytes, maxStagedBytes = min(frameBytes, maxBytes+leafBytes), frameBytes
+	}
+	byteCount, err = log.resolveEntries(d.Store, index, maxNewBytes)
 	if err == nil && table.start.Earlier != nil {
-		byteCount, err = d.resolveEarlierLog(index, log, byteCount, maxBytes)
+		byteCount, err = d.resolveEarlierLog(index, log, byteCount, min(maxStagedBytes, byteCount+maxBytes+leafBytes))
 	} else if err == nil && table.start.IsStaging {
-		byteCount, err = log.addPreviousSizes(d.Store, byteCount, maxBytes)
+		byteCount, err = log.addPreviousSizes(d.Store, byteCount, maxStagedBytes)
 	}
 	if err == nil {
 		d.pending = memory.GrowByDoubling(d.pending, byteCount)
@@ -145,9 +152,6 @@ func (d *decoder) applyLog(index freshness.CommitIndex, log *changeLog, maxBytes
 		return 0, err
 	}
 	cause := fmt.Sprintf("%v=%d bytes", err, table.MaxTransactionSize)
-	if table.getTransactionLimit() > int(table.MaxTransactionSize) {
-		cause = fmt.Sprintf("a transaction during a load exceeded %d bytes, with the values that it replaces", maxBytes)
-	}
 	if table.Mapping == "" {
 		log.problem = cause
 		return 0, nil

@@ -2,12 +2,10 @@ package postgres
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 )
 
@@ -25,12 +23,9 @@ func formatColumnSQL(column string) string {
 
 // startMappingChange returns two connectors whose load of laterMapping waits until resume is called. A transaction
 // runs spanningSQL before the change, and commits after it.
-func startMappingChange(
-	t *testing.T, clusterVersion version.Cluster, spanningSQL string,
-) (f *fixture, connectors []*runningConnector, resume func()) {
+func startMappingChange(t *testing.T, spanningSQL string) (f *fixture, connectors []*runningConnector, resume func()) {
 	f = newFixture(t, wideTable+formatMessageHook("IF length($3) > 16 THEN PERFORM pg_advisory_xact_lock_shared(1); END IF"),
 		earlierMapping)
-	f.clusterVersion = clusterVersion
 	connectors = append(connectors, f.startConnector("a").waitUntilFresh())
 	f.url += immediateStreaming
 	connectors = append(connectors, f.startConnector("b").waitUntilFresh())
@@ -57,7 +52,7 @@ func requireLaterMapping(connectors []*runningConnector) {
 
 func TestEarlierMappingFollowsTheStream(t *testing.T) {
 	t.Parallel()
-	f, connectors, resume := startMappingChange(t, version.Supported.Max,
+	f, connectors, resume := startMappingChange(t,
 		"UPDATE prices SET cents = -1, note = 'a' WHERE id IN (1, 7); DELETE FROM prices WHERE id = 2")
 	start := connectors[0].GetPosition()
 	for _, sql := range []string{
@@ -65,8 +60,6 @@ func TestEarlierMappingFollowsTheStream(t *testing.T) {
 		"DELETE FROM prices WHERE id = 5; INSERT INTO prices VALUES (2, 2, 'b', 'c')",
 		"BEGIN; SAVEPOINT s; DELETE FROM prices WHERE id = 6; ROLLBACK TO s; UPDATE prices SET legacy = 'd' WHERE id = 8; END",
 		"CREATE INDEX ON prices (cents)",
-		// This exceeds max_transaction_size.
-		"UPDATE prices SET cents = 0",
 	} {
 		f.server.Execute(sql)
 		for _, c := range connectors {
@@ -92,12 +85,7 @@ func TestEarlierMappingEndsWithWhatItCannotFollow(t *testing.T) {
 	} {
 		t.Run(sql, func(t *testing.T) {
 			t.Parallel()
-			clusterVersion := version.Supported.Max
-			if strings.HasPrefix(sql, "UPDATE") {
-				// Later versions follow a transaction above max_transaction_size.
-				clusterVersion = version.LeafLoads
-			}
-			f, connectors, resume := startMappingChange(t, clusterVersion, "SELECT")
+			f, connectors, resume := startMappingChange(t, "SELECT")
 			f.server.Execute(sql)
 			for _, c := range connectors {
 				c.requireRefusal("it is being loaded")

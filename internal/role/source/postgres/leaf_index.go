@@ -28,10 +28,11 @@ func appendLeafKey(buffer []byte, table string, leafOID uint32, key []byte) []by
 }
 
 // addLeafEntries adds the entry of each updated row, under tableState.needsLeafEntries. A scan can miss such a row,
-// which has moved between its statements, and would then delete or omit the entry. It must follow loadSpool.
-func (l *changeLog) addLeafEntries() {
+// which has moved between its statements, and would then delete or omit the entry. It must follow loadSpool, and
+// returns what it adds to the result of resolveEntries.
+func (l *changeLog) addLeafEntries() (byteCount int) {
 	if len(l.leafRuns) == 0 || l.exceedsLimit() {
-		return
+		return 0
 	}
 	l.createSpool = nil
 	runs := l.leafRuns
@@ -43,9 +44,11 @@ func (l *changeLog) addLeafEntries() {
 		if key := l.getContent(entry.key); !entry.isSuperseded && !keyspace.IsPrivate(key) {
 			if leafKey = appendLeafKey(leafKey[:0], l.table.name, runs[0].oid, key); l.findLastNumber(leafKey) == 0 {
 				l.appendEntry(entry.sequence, leafKey, []byte{}, nil)
+				byteCount += len(leafKey) + changeOverheadBytes
 			}
 		}
 	}
+	return byteCount
 }
 
 // visitRemovedKeys passes the key of each row of the leaves removedOIDs, and that of its entry, to visit.

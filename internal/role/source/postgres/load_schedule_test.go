@@ -237,7 +237,7 @@ func TestChangeOfDetachedPublishedPartitionAffectsNoOtherRow(t *testing.T) {
 	}
 }
 
-func TestTransactionDuringLoadDoesNotRestartIt(t *testing.T) {
+func TestOnlyNewValuesCountAgainstTheLimitDuringLoad(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, rangeTable, plainMapping+", max_transaction_size: 16KiB")
 	read := f.addBreakpoint(chunkText)
@@ -245,12 +245,13 @@ func TestTransactionDuringLoadDoesNotRestartIt(t *testing.T) {
 	read.isArmed.Store(true)
 	f.server.Execute("ALTER TABLE prices ALTER cents TYPE bigint")
 	read.waitForHit()
-	// The first is below the limit without its previous values and its leaf entries.
-	f.server.Execute("UPDATE prices SET cents = 0 WHERE id <= 400", "UPDATE prices SET cents = cents + 1")
-	c.waitUntilFresh()
-	close(read.resumed)
+	// This is below the limit without its previous values and its leaf entries.
+	f.server.Execute("UPDATE prices SET cents = 0 WHERE id <= 540")
+	require.Equal(t, 1, c.waitUntilFresh().countReloads())
+	// One commit of this size would delay the other tables.
+	f.server.Execute("UPDATE prices SET cents = cents + 1 WHERE id <= 600")
+	require.Equal(t, 2, c.waitUntilFresh().countReloads())
 	c.requireRowsOfQuery(valueSQL)
-	require.Equal(t, 1, c.countReloads())
 }
 
 // The lock table has room for one statement on one of the two tables.

@@ -186,11 +186,10 @@ func TestNewPartitionWithRowsIsLoadedAlone(t *testing.T) {
 	require.Equal(t, 2, a.countReloads())
 }
 
-// The large transaction restarts the load, which must still wait for the writer. Later versions need one above a frame.
+// The large transaction restarts the load, which must still wait for the writer.
 func TestBacklogDuringLoadOfNewPartitionLosesNoChange(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, rangeTable, plainMapping+", max_transaction_size: 16KiB")
-	f.clusterVersion = version.LeafLoads
 	c := f.startConnector("a").waitUntilFresh()
 	holder := f.connect("BEGIN; SELECT FROM freshpath.system_rows WHERE name = 'table:price' FOR UPDATE")
 	f.server.Execute("CREATE TABLE added PARTITION OF prices FOR VALUES FROM (3000) TO (4000)")

@@ -72,7 +72,7 @@ type recordExtension struct {
 	// LeafLoadCount grows with each record of one Token that begins a backlog for the rows of the UnconfirmedLeaves of
 	// the record before it. It needs version.LeafLoads.
 	LeafLoadCount uint64 `json:",omitempty"`
-	// UsesBindingsRules selects the decoding of version.Bindings, in tableState.getTransactionLimit and needsLeafEntries.
+	// UsesBindingsRules selects the decoding of version.Bindings, in decoder.applyLog and tableState.needsLeafEntries.
 	UsesBindingsRules bool `json:",omitempty"`
 }
 

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
@@ -98,15 +97,6 @@ func copyMap[K comparable, V any](source map[K]V) map[K]V { return maps.Collect(
 func (t *tableState) hasBacklog() bool { return t.start.Backlog.Cause != "" }
 
 func (t *tableState) isLoading() bool { return t.record.isLoading() || t.hasBacklog() }
-
-// getTransactionLimit returns the size of the changes of one commit above which they are left to a backlog. That would
-// restart a running load, so a recurring transaction could keep it from ending. Only the size of a frame limits those.
-func (t *tableState) getTransactionLimit() int {
-	if t.UsesBindingsRules && t.isLoading() {
-		return config.MaxMaxTransactionSize
-	}
-	return int(t.MaxTransactionSize)
-}
 
 // needsLeafEntries reports whether the leaf index may lack the entry of an existing row.
 func (t *tableState) needsLeafEntries() bool {
