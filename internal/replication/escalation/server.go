@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
@@ -57,7 +56,7 @@ type Server struct {
 	env         *environment.Environment
 	findDataset func() (serving.Dataset, error)
 	wakeups     chan struct{}
-	storeReads  *semaphore.Weighted
+	storeReads  *serving.ReadLimit
 	replyMemory *memory.Budget
 
 	arrivals *prometheus.CounterVec
@@ -91,7 +90,7 @@ func NewServer(env *environment.Environment, findDataset func() (serving.Dataset
 	metrics := promauto.With(env.Metrics)
 	s := &Server{
 		env: env, findDataset: findDataset, wakeups: make(chan struct{}, 1), holders: map[*account]*holder{},
-		storeReads: semaphore.NewWeighted(maxStoreReads), replyMemory: memory.NewBudget("escalated values", maxReplyBytes),
+		storeReads: serving.NewReadLimit(maxStoreReads), replyMemory: memory.NewBudget("escalated values", maxReplyBytes),
 		arrivals: metrics.NewCounterVec(prometheus.CounterOpts{Name: "freshpath_source_escalations_total", Help: "Key reads that arrived from the read path, served or not."}, []string{"path"}),
 	}
 	s.updateShare(freshness.UnknownAge)

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -29,9 +27,7 @@ const maxAgeToWait = time.Second
 const minStoreReads = 32
 
 // NewStoreReadLimit returns a value for Reader.StoreReads.
-func NewStoreReadLimit() *semaphore.Weighted {
-	return semaphore.NewWeighted(int64(max(minStoreReads, threads.Expand())))
-}
+func NewStoreReadLimit() *ReadLimit { return NewReadLimit(max(minStoreReads, threads.Expand())) }
 
 // Dataset is a set of rows with its change log.
 type Dataset interface {
@@ -90,7 +86,7 @@ type Reader struct {
 	// Config says on which status rows a key depends. Without it, none is read.
 	Config *watch.Value[*config.Config]
 	// StoreReads, unless it is nil, bounds the concurrent calls of ReadRows. Each holds a row before its size is known.
-	StoreReads *semaphore.Weighted
+	StoreReads *ReadLimit
 	// StopsAtOverload refuses the keys after one that is refused as overloaded, without reading them.
 	StopsAtOverload bool
 }
@@ -223,16 +219,6 @@ func (r *Reader) ReadPending(ctx context.Context, batch *lookup.Batch) {
 	r.visitGroups(batch, func(group *keyGroup) { r.readDataset(ctx, batch, group, deadline) })
 }
 
-// acquireStoreRead fails if the read's turn does not come before deadline.
-func (r *Reader) acquireStoreRead(ctx context.Context, deadline time.Time) error {
-	if r.StoreReads.TryAcquire(1) {
-		return nil
-	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	return r.StoreReads.Acquire(ctx, 1)
-}
-
 func (r *Reader) readDataset(ctx context.Context, batch *lookup.Batch, group *keyGroup, deadline time.Time) {
 	dataset, itemIndexes := group.dataset, group.itemIndexes
 	var floor freshness.CommitIndex
@@ -247,11 +233,11 @@ func (r *Reader) readDataset(ctx context.Context, batch *lookup.Batch, group *ke
 		}
 	}
 	if r.StoreReads != nil {
-		if r.acquireStoreRead(ctx, deadline) != nil {
+		if !r.StoreReads.acquireTurn(ctx, deadline) {
 			refuseKeys(0, lookup.CodeOverloaded, "the timeout of the read ended while it waited for other reads of the store")
 			return
 		}
-		defer r.StoreReads.Release(1)
+		defer r.StoreReads.releaseTurn()
 		defer threads.ExpandIfSlow(time.Now())
 	}
 

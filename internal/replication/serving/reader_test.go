@@ -73,7 +73,7 @@ func TestKeysPastTheSizeLimitAreNotRead(t *testing.T) {
 func TestReadOfBusyStoreIsRefusedAtItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader := newLargeReader(func() { t.Error("the store was read") })
-		for reader.StoreReads.TryAcquire(1) {
+		for reader.StoreReads.acquireTurn(t.Context(), time.Now()) {
 			continue
 		}
 		batch, startedAt := buildBatch(1), time.Now()
