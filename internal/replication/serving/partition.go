@@ -86,11 +86,10 @@ func (s *partitionServer) startTransfer(ctx context.Context, transfers *sync.Wai
 }
 
 func (s *partitionServer) sendTransfer(ctx context.Context, call wire.Call, request partition.Request) error {
-	waitCtx, cancel := context.WithTimeout(ctx, lookup.MaxDuration)
-	defer cancel()
 	weight := int64(max(request.MaxBytes, maxTransferBytes/maxTransferCount))
-	if s.turns.Acquire(waitCtx, weight) != nil {
-		return errors.New("overloaded: too many transfers of partitions are waiting")
+	// A caller that no longer waits closes its connection.
+	if err := s.turns.Acquire(ctx, weight); err != nil {
+		return err
 	}
 	defer s.turns.Release(weight)
 	if s.replyMemory.IsUnderPressure() {

@@ -3,6 +3,8 @@ package serving
 import (
 	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -192,4 +194,26 @@ func TestRowsOfAnUnfinishedRestoreAreRefused(t *testing.T) {
 			require.Equal(t, expectedReason == "", item.State == lookup.StateAnswered)
 		}
 	}
+}
+
+func TestStoreBeyondItsCapacityAnswersBeforeTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readDuration, timeout, readCount = 10 * time.Millisecond, 800 * time.Millisecond, 2000
+		reader := newLargeReader(func() { time.Sleep(readDuration) })
+		reader.StoreReads = NewReadLimit(1)
+		var timelyCount atomic.Int64
+		var reads sync.WaitGroup
+		for range readCount {
+			time.Sleep(readDuration / 2)
+			reads.Go(func() {
+				batch, startedAt := buildBatch(1), time.Now()
+				batch.Timeout = timeout
+				if lookup.Read(t.Context(), reader, batch); batch.Items[0].Found && time.Since(startedAt) < timeout/2 {
+					timelyCount.Add(1)
+				}
+			})
+		}
+		reads.Wait()
+		require.Greater(t, timelyCount.Load(), int64(readCount/2*9/10))
+	})
 }

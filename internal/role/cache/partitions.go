@@ -32,6 +32,8 @@ const (
 	maxWarmupLoadCount = 32
 	// transferTimeout bounds a stall of a sender's replies, and the wait for the stream to reach a reply's index.
 	transferTimeout = 4 * time.Second
+	// For maxTransferWait, a sender that answers pings has not stalled. The transfers of other caches can precede a request.
+	maxTransferWait = warmupTimeout
 )
 
 // partitionLoads fetches partitions on connections of their own, so that no fill waits behind one.
@@ -165,21 +167,26 @@ func (d *dataset) loadPartition(
 	return outcome == "loaded" || outcome == "copied"
 }
 
-// listPartitionSenders omits the nodes that fills avoid. Of the replicas, that at replicaIndex is first.
+// listPartitionSenders omits the nodes that fills avoid, unless those are all replicas: they may be saturated by the
+// fills that the load would end. Of the other replicas, that at replicaIndex is first.
 func (d *dataset) listPartitionSenders(caches []topology.Node, replicaIndex int) (addresses []string) {
 	for _, node := range caches {
 		if !d.cache.pool.GetPeer(node.NodeAddress).IsEjected() {
 			addresses = append(addresses, node.NodeAddress)
 		}
 	}
-	cacheCount := len(addresses)
-	for _, peer := range d.upstreams.Load().peers {
+	cacheCount, peers := len(addresses), d.upstreams.Load().peers
+	for _, peer := range peers {
 		if len(addresses) < cacheCount+maxLoadReplicas && !peer.IsEjected() {
 			addresses = append(addresses, peer.Address)
 		}
 	}
 	if replicas := addresses[cacheCount:]; replicaIndex < len(replicas) {
 		replicas[0], replicas[replicaIndex] = replicas[replicaIndex], replicas[0]
+	} else if len(replicas) == 0 {
+		for _, peer := range peers[:min(len(peers), maxLoadReplicas)] {
+			addresses = append(addresses, peer.Address)
+		}
 	}
 	return addresses
 }
@@ -192,14 +199,8 @@ func (d *dataset) fetchPartition(load *rowcache.PartitionLoad, sender *routing.P
 	if caller.Version < wire.PartitionReadVersion {
 		return fmt.Errorf("version=%d of the read service has no partitions", caller.Version)
 	}
-	caller.WrapLargeFrames(d.cache.partitionLoads.paceTransfer)
-	stopStallCheck := caller.CloseOnStall(transferTimeout)
-	payload, err := caller.Call(d.ctx, wire.MethodPartition, load.Request.AppendTo)
-	if stopStallCheck(); err != nil {
-		if d.ctx.Err() != nil {
-			// Nothing else stops the reply.
-			caller.Close()
-		}
+	payload, err := d.requestTransfer(caller, load.Request)
+	if err != nil {
 		return err
 	}
 	transfer, err := partition.DecodeTransfer(payload)
@@ -211,4 +212,22 @@ func (d *dataset) fetchPartition(load *rowcache.PartitionLoad, sender *routing.P
 	d.rows.Tracker.WaitForPosition(ctx, transfer.Index)
 	defer threads.ExpandIfSlow(time.Now())
 	return load.InstallTransfer(transfer)
+}
+
+// requestTransfer closes caller if it gives up, because nothing else stops the reply.
+func (d *dataset) requestTransfer(caller *wire.Caller, request partition.Request) ([]byte, error) {
+	caller.WrapLargeFrames(d.cache.partitionLoads.paceTransfer)
+	defer caller.CloseOnStall(transferTimeout)()
+	pingCtx, stopPings := context.WithTimeout(d.ctx, maxTransferWait)
+	defer stopPings()
+	go func() {
+		for watch.Sleep(pingCtx, transferTimeout/4) {
+			_, _ = caller.Call(pingCtx, wire.MethodPing, nil) // Only its reply counts.
+		}
+	}()
+	payload, err := caller.Call(d.ctx, wire.MethodPartition, request.AppendTo)
+	if err != nil && d.ctx.Err() != nil {
+		caller.Close()
+	}
+	return payload, err
 }

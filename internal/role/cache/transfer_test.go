@@ -49,11 +49,22 @@ func TestSlowTransferIsSentOnceAndJoinsLaterWrites(t *testing.T) {
 	})
 }
 
+func TestTransferWaitsForBusyReplicaThatFillsAvoid(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		c.limitTransfers()
+		for i, peer := range c.getBaseDataset(0).upstreams.Load().peers {
+			c.replicas[i].replyDelay.Store(int64(2 * transferTimeout))
+			peer.Eject()
+		}
+		require.Equal(t, 1, c.getBaseDataset(0).loadPartitions(t.Context(), slowPartitions, nil))
+	})
+}
+
 func TestStalledTransferIsNotSentLater(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
 		link := c.limitTransfers()
 		for _, replica := range c.replicas {
-			replica.replyDelay.Store(int64(2 * transferTimeout))
+			replica.replyDelay.Store(int64(maxTransferWait + 2*transferTimeout))
 		}
 		require.Zero(t, c.getBaseDataset(0).loadPartitions(t.Context(), slowPartitions, nil))
 		time.Sleep(slowTransferDuration)
