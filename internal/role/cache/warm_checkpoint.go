@@ -30,6 +30,10 @@ const (
 
 // listHotKeys returns what the cache holds of slots, or held before they changed.
 func (c *Cache) listHotKeys(slots keyspace.SlotRange) *hotkeys.List {
+	// The first misses of a cache that has just started would keep its peers from asking another region.
+	if c.warmedScope.Load().base == nil {
+		return &hotkeys.List{}
+	}
 	if earlier := c.earlierKeys.Load(); earlier != nil {
 		return earlier.SelectSlots(slots)
 	}

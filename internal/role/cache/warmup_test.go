@@ -103,6 +103,23 @@ func TestCacheWarmsUpFromAnotherRegion(t *testing.T) {
 	})
 }
 
+func TestCacheWarmsUpFromAnotherRegionBesideColdSibling(t *testing.T) {
+	runWithCluster(t, "", 3, func(t *testing.T, c *testCluster) {
+		keys := c.writeHotKeys("1")
+		c.readEachKey(0, keys)
+		c.changePlacement(func(caches []topology.Node) { caches[1].Region, caches[2].Region = "r2", "r2" })
+		for _, builder := range c.builders {
+			builder.replyDelay.Store(int64(fillTimeout / 4))
+		}
+		c.restartCache(1)
+		time.Sleep(settleDelay / 2)
+		c.readEachKey(1, []string{"price:1", "price:2", "price:3", "price:4"})
+		require.Equal(t, stateWarming, c.getServingState(1))
+		c.restartCache(2)
+		c.requireWarm(2, keys)
+	})
+}
+
 func (c *testCluster) changePlacement(change func(caches []topology.Node)) {
 	c.Placement = c.Placement.Clone()
 	change(c.Placement.Nodes[len(c.Placement.Nodes)-len(c.caches):])

@@ -11,6 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -44,17 +45,27 @@ func (n limitedNetwork) Dial(ctx context.Context, address string) (net.Conn, err
 	if err != nil || !slices.ContainsFunc(n.senders, func(node topology.Node) bool { return node.NodeAddress == address }) {
 		return socket, err
 	}
-	return limitedConn{Conn: socket, link: n.link}, nil
+	conn := limitedConn{Conn: socket, link: n.link}
+	conn.ctx, conn.cancel = context.WithCancel(context.Background())
+	return conn, nil
 }
 
 type limitedConn struct {
 	net.Conn
 	link *SharedLink
+	// ctx ends with the connection.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (c limitedConn) Close() error {
+	c.cancel()
+	return c.Conn.Close()
 }
 
 func (c limitedConn) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), linkChunkBytes)])
-	time.Sleep(c.link.limiter.ReserveN(time.Now(), byteCount).Delay())
+	watch.Sleep(c.ctx, c.link.limiter.ReserveN(time.Now(), byteCount).Delay())
 	c.link.ByteCount.Add(int64(byteCount))
 	return byteCount, err
 }
