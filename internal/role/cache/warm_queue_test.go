@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
 
@@ -52,7 +53,7 @@ func TestIdleDistantReplicasTakeMoreFillsDuringWarmup(t *testing.T) {
 	})
 }
 
-func TestEndOfWarmupResumesEveryPostponedRead(t *testing.T) {
+func TestWarmQueueClosesUnderLastingLoad(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
 		const replyDelay = fillTimeout / 2
 		for _, replica := range c.replicas {
@@ -60,11 +61,11 @@ func TestEndOfWarmupResumesEveryPostponedRead(t *testing.T) {
 		}
 		closeQueue := c.openWarmQueue()
 		var load sync.WaitGroup
-		load.Go(func() { c.readAbsentKeys(time.Second, 1, 2*replyDelay) })
+		load.Go(func() { c.readAbsentKeys(2*maxDrainDuration, 1, lookup.MaxDuration) })
 		time.Sleep(replyDelay / 2)
 		closedAt := time.Now()
 		closeQueue()
-		require.LessOrEqual(t, time.Since(closedAt), releaseInterval)
+		require.InDelta(t, maxDrainDuration, time.Since(closedAt), float64(2*releaseInterval))
 		load.Wait()
 		require.Empty(t, c.getBaseDataset(0).warmQueue.reads)
 		require.Empty(t, c.getBaseDataset(0).warmQueue.readsByPrefix)
