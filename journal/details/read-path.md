@@ -108,7 +108,7 @@ After a start its stream begins at their index, if the upstream's log has that a
 If that gives it all of them, its misses are not postponed.
 
 A cache also saves the names of its complete partitions, and up to 32 MiB of its keys by popularity, on a replica. It does so while they change, every 10 s, or every 50 s for
-each million entries. After a start, a gap or a change of its slots, it *warms up* from that list and from those of its region's caches, or else of another region's.
+each million entries. After a start, a gap or a change of its slots, it *warms up* from that list and from those of its region's caches, or else of another region's. A cache lists nothing before its own first warm-up.
 The rows come from ordinary transfers and sorted fills, at most 64 MiB/s of those and for 30 s, so a list can never change an answer or its age.
 Partitions come first, from two replicas at once. Until they and the most popular keys are in, misses share one fill, and one more for each fill that a replica answers within 5 ms. The others wait for their partition
 or their turn, at most until 500 ms before their deadline. Replies say so, and clients then send the cache no hedges.
