@@ -5,11 +5,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
@@ -31,6 +33,21 @@ func TestFailedRowsAndTheirMarkers(t *testing.T) {
 	session := client.NewSession()
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	defer cancel()
+
+	t.Run("a value with the bytes of a staged row is data", func(t *testing.T) {
+		value := (&tablestatus.StagedRow{Next: []byte("next")}).AppendTo(nil)
+		commitOperations(t, session, freshpath.Set("upload:{u}:1", value))
+		loadedPattern := regexp.MustCompile(`partition_loads_total{outcome="loaded"} [1-9]`)
+		// The first pages come from the replica, and the last from the complete partition.
+		poller.WaitUntil(t, "the partition was loaded", func() bool {
+			isLoaded := loadedPattern.MatchString(fetchMetrics(t, c.listNodes("cache")[0]))
+			page, err := client.NewSession().GetRange(ctx, "upload:{u}:")
+			if err == nil && len(page.Rows) > 0 {
+				require.Equal(t, value, page.Rows[0].Value)
+			}
+			return isLoaded && err == nil && len(page.Rows) > 0
+		})
+	})
 
 	t.Run("a watch is refused, and not degraded", func(t *testing.T) {
 		commitOperations(t, session, setText("price:{s}:eggs", `{"cents":349}`))

@@ -89,8 +89,12 @@ func (s *Status) AltersRows() bool {
 }
 
 // ResolveForCache is ResolveRow, except for a row that waits for its switch and was staged by the last valid index. No
-// change would replace its previous value at the switch, so it stays staged.
+// change would replace its previous value at the switch, so it stays staged. s is nil for a table without a status
+// row, whose values can be any bytes.
 func (s *Status) ResolveForCache(stored Row) Row {
+	if s == nil {
+		return stored
+	}
 	resolved := s.ResolveRow(stored)
 	if !IsStaged(stored.Value) || stored.Version <= s.SwitchIndex ||
 		s.Cause != "" && stored.Version > s.LastValid.Through {
@@ -100,6 +104,40 @@ func (s *Status) ResolveForCache(stored Row) Row {
 	staged.Previous, staged.IsCurrent = resolved, s.Cause == ""
 	stored.Value = staged.AppendTo(nil)
 	return stored
+}
+
+// RowKind says what a result of DecodeRow stands for.
+type RowKind uint8
+
+// The kinds.
+const (
+	// KindData is a value or an absence.
+	KindData RowKind = iota
+	// KindFailed is a row that cannot be computed or converted. Its Value is the cause.
+	KindFailed
+	// KindUnresolved is a staged row that only the status of its table can resolve. Its Value is the cause too.
+	KindUnresolved
+)
+
+var unresolvedCause = []byte("the row waits for the end of a load of its table")
+
+// DecodeRow turns a result of ResolveRow or ResolveForCache into what a reader gets. Only if hasMarkers, as in views and
+// on PostgreSQL, can a value be anything but data. The result aliases row.
+func DecodeRow(row Row, hasMarkers bool) (Row, RowKind) {
+	if !hasMarkers {
+		return row, KindData
+	}
+	if staged, _, isStaged := decodePrevious(row.Value); isStaged && staged.IsCurrent {
+		row = staged.Previous
+	} else if isStaged {
+		row.Value = unresolvedCause
+		return row, KindUnresolved
+	}
+	if cause, isFailure := lookup.DecodeRowFailure(row.Value); isFailure {
+		row.Value = []byte(cause)
+		return row, KindFailed
+	}
+	return row, KindData
 }
 
 // selectStagedValue is ResolveRow without the added fields.

@@ -129,7 +129,10 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 	// A view's rows are computed from resolved ones, so the statuses of its inputs must not be applied to them again.
 	isResolved := group.config != nil && group.statuses[0].table == string(keyspace.GetTable(prefix))
 	var status tableStatus
+	// own is nil where a value is never a staged row, as on the embedded source.
+	var own *tablestatus.Status
 	if isResolved {
+		own = &status.Status
 		status, err = group.readFirstStatus()
 	}
 	if err != nil {
@@ -143,7 +146,7 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 			return group.recordStatus(position, value, version)
 		}
 		row := partition.Row{Suffix: key[len(prefix):], Value: value, Version: version}
-		if !row.Resolve(&status.Status) {
+		if !row.Resolve(own) {
 			return true
 		} else if transfer.Size.GetBytes() <= request.MaxBytes {
 			transfer.AddRow(&row)

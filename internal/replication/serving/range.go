@@ -54,8 +54,9 @@ func (g *keyGroup) scanPage(
 ) (lookup.Page, freshness.CommitIndex, error) {
 	var page lookup.PageBuilder
 	page.Reset(selected)
-	// own resolves the rows of a base table. valid is the interval of that, or of the only input of a view.
-	statusKeys, own, valid := g.keys[len(g.itemIndexes):], &tablestatus.Status{}, &tablestatus.Interval{}
+	// own resolves the rows of a SQL table. valid is the interval of that, or of the only input of a view.
+	var own *tablestatus.Status
+	statusKeys, valid := g.keys[len(g.itemIndexes):], &tablestatus.Interval{}
 	for i := range g.statuses {
 		status := &g.statuses[i]
 		*status = tableStatus{table: status.table}

@@ -57,16 +57,6 @@ func (d *dataset) hasSwitchAfter(key []byte, index freshness.CommitIndex) bool {
 	return false
 }
 
-// selectCurrentValue resolves an upstream's staged row that no status of this cache has resolved.
-func selectCurrentValue(item *lookup.Item) {
-	if staged, _ := tablestatus.DecodeStagedRow(item.Value); staged.IsCurrent {
-		row := staged.Previous
-		if item.Found, item.Value, item.Version = row.IsFound, slices.Clone(row.Value), row.Version; !row.IsFound {
-			item.Value, item.Version = nil, 0
-		}
-	}
-}
-
 // stampOutdated gives an answer of an outdated table the stamp of a watermark from before that.
 func (s *tableState) stampOutdated(item *lookup.Item) {
 	last := &s.status.Watermark

@@ -3,6 +3,7 @@ package cache
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -145,15 +146,19 @@ func (r *tableRoute) refuseFailedRow(item *lookup.Item) {
 	if !r.holdsJSON {
 		return
 	}
-	if tablestatus.IsStaged(item.Value) {
-		selectCurrentValue(item)
+	row, kind := tablestatus.DecodeRow(tablestatus.Row{Value: item.Value}, r.holdsJSON)
+	if kind == tablestatus.KindData && len(row.Value) != len(item.Value) {
+		// An upstream has resolved a staged row. A part of a borrowed value would not be copied.
+		if item.Found, item.Value, item.Version = row.IsFound, slices.Clone(row.Value), row.Version; !row.IsFound {
+			item.Value, item.Version = nil, 0
+		}
 	}
 	if r.View != nil && item.ValidThrough < r.View.MinIndex && item.State == lookup.StateAnswered {
 		// The settings have overtaken the stream, so the view has read rows of other types than its own.
 		reason := lookup.DescribeTableRefusal(r.Name, "its stream has not reached a change of the type of a column")
 		r.refuseItem(item, lookup.CodeTableUnavailable, reason)
-	} else if cause, isFailure := lookup.DecodeRowFailure(item.Value); isFailure {
-		r.refuseItem(item, lookup.CodeRowFailed, cause)
+	} else if kind != tablestatus.KindData {
+		r.refuseItem(item, lookup.CodeRowFailed, string(row.Value))
 	} else if !item.Found && item.State == lookup.StateAnswered {
 		if err := r.CheckKey(item.Key); err != nil {
 			item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}

@@ -50,20 +50,17 @@ func (a *pageAssembly) addRow(suffix []byte, row tablestatus.Row) bool {
 	if a.status != nil {
 		row = a.status.ResolveRow(row)
 	}
-	if a.validFrom = max(a.validFrom, row.Version); a.route.holdsJSON && tablestatus.IsStaged(row.Value) {
-		if staged, _ := tablestatus.DecodeStagedRow(row.Value); staged.IsCurrent {
-			row = staged.Previous
-		}
-	}
+	a.validFrom = max(a.validFrom, row.Version)
+	row, kind := tablestatus.DecodeRow(row, a.route.holdsJSON)
 	if isIntact {
 		row.Version = min(row.Version, a.lastValid.Through)
 	}
-	if cause, isFailure := lookup.DecodeRowFailure(row.Value); isFailure && a.route.holdsJSON && !a.IsFull() {
+	if kind != tablestatus.KindData && !a.IsFull() {
 		key := append([]byte(string(a.prefix)), suffix...)
 		if a.route.IsOrdered() {
 			key = keyspace.AppendPrintableKey(nil, key)
 		}
-		a.failure = lookup.EncodeRowFailure(fmt.Sprintf("the page has the failed row %.200q: %s", key, cause))
+		a.failure = lookup.EncodeRowFailure(fmt.Sprintf("the page has the failed row %.200q: %s", key, row.Value))
 		return false
 	}
 	return !row.IsFound || a.AddRow(suffix, row.Value, row.Version)

@@ -60,12 +60,11 @@ func (w *rowWatch) addChangedRows(
 		if route.isComputed || route.IsOrdered() {
 			key = slices.Concat(input.target.key, key[input.length:])
 		}
-		cause, isFailure := lookup.DecodeRowFailure(event.Value)
-		switch {
-		case route.isComputed || route.holdsJSON && tablestatus.IsStaged(event.Value):
+		switch row, kind := tablestatus.DecodeRow(tablestatus.Row{Value: event.Value}, route.holdsJSON); {
+		case route.isComputed || kind == tablestatus.KindUnresolved:
 			unresolved = append(unresolved, input.target.selectRow(key))
-		case route.holdsJSON && isFailure:
-			return &lookup.Answer{State: lookup.StateRefused, Code: lookup.CodeRowFailed, Reason: cause}
+		case kind == tablestatus.KindFailed:
+			return &lookup.Answer{State: lookup.StateRefused, Code: lookup.CodeRowFailed, Reason: string(row.Value)}
 		case event.Kind == change.KindDelete:
 			w.addRow(input.target.selectRow(key), nil, 0)
 		default:
