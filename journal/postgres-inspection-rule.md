@@ -18,6 +18,20 @@ their difference. Model testers broke that assumption in seven ways at 681ca51c,
 | a removed partition | The stream cannot have carried its changes after the removal. |
 | an empty new partition | Its present size spares only the load. To spare the `Revision` too, it has been a logged partition since its creation. |
 
+## Cost
+
+`TestMonth` with `-month-rows 300000`, on four cores of a busy machine, in three alternating runs. "Before" is the code of
+681ca51c. "After" also has other changes of this release.
+
+| | before | after |
+| --- | --- | --- |
+| loads of a table, in each run | 2 | 2 |
+| refused or degraded reads | 0 | 0 |
+| the reload after a rewrite | 158, 183, 180 ms | 166, 158, 182 ms |
+| the load of a new mapping | 602, 766, 420 ms | 690, 742, 565 ms |
+
+The month has no migration that overlaps a load, so it shows none of the further loads that the rule causes.
+
 ## Options
 
 | option | result |

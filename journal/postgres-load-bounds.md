@@ -13,7 +13,7 @@ locks, and the default settings guarantee 6,400.
 | Read each partition by itself | Not built. It alone would work at any count, but the connector and the owner's function have privileges only on the parent. Each present and future partition would need a grant. |
 | Fewer readers for each table | It leaves three tables on each of several connectors. |
 | Refuse a table above the guaranteed size | The server has spare room, so tables that load today would be refused. |
-| Four advisory locks that stand for half of the lock table | Chosen (`lock_share.go`). They are held for one statement, and waiters queue in order. |
+| Four advisory locks that stand for half of the lock table | Chosen (`lock_share.go`). They are held for one statement, and waiters queue in order. After a minute a waiter continues without them, so that a stalled backend blocks no load. |
 
 ## Bytes
 
@@ -25,6 +25,7 @@ The owner's function returns only columns, so a statement cannot measure its row
 | A cancel request from the connector | It needs a connection, and can hit the next statement. |
 | A fixed `statement_timeout` | Where planning thousands of partitions takes that long, every statement would shrink to one page. |
 | Size by the last statement, with a timeout of twice the expected duration | Chosen (`table_chunks.go`). |
+| At least one page of each partition | Built first. A model tester found that 1,024 partitions with documents of 32 kB still blocked SQL. A statement can now read a part of a page, by the offsets of its rows. |
 
 ## Transactions during a load
 

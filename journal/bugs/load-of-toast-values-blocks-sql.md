@@ -5,4 +5,4 @@
 - **Cause:** a statement was bounded only in heap pages, which hold just the pointers to TOAST values.
 - **Fix:** each statement is sized by the bytes of the one before it, and has a timeout; see [the bounds of a load](../postgres-load-bounds.md).
 - **Test:** `TestStatementOfLoadIsBoundedInBytes` and `TestTimeoutDividesStatementOfLoad`.
-- **Cost:** up to three more statements for each reader of a table with small rows.
+- **Cost:** about four more statements for each reader of a table with small rows, and more with hundreds of partitions.

@@ -282,32 +282,56 @@ func TestLoadsStayWithinTheLockTable(t *testing.T) {
 	require.Zero(t, maxHolderCount.Load())
 }
 
+func TestStalledHolderOfLockShareBlocksNoLoad(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, partitionedTable, plainMapping)
+	l := f.startConnector("a").waitUntilFresh().connectLoader()
+	f.connect(fmt.Sprintf("SELECT pg_advisory_lock(%d, 0)", lockShareClass))
+	require.NoError(t, l.runReader(t.Context(), func(reader *tableReader) error {
+		reader.lockShare = &lockShare{readerCount: 1, needsAdvisoryLocks: true, timeout: time.Millisecond}
+		return reader.readKeys(t.Context(), []string{"price:1"}, func(uint32, []byte, []byte) error { return nil })
+	}))
+}
+
 // A page has about 600 kB of values.
-const documentTable = `CREATE TABLE prices (id integer PRIMARY KEY, document text);
-	INSERT INTO prices SELECT id, repeat(md5(id::text), 1000) FROM generate_series(1, 2000) AS id`
+const (
+	documentTable = "CREATE TABLE prices (id integer PRIMARY KEY, document text)"
+	documentRows  = "; INSERT INTO prices SELECT id, repeat(md5(id::text), 1000) FROM generate_series(1, 2000) AS id"
+)
 
 func TestStatementOfLoadIsBoundedInBytes(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, documentTable, wholeRowMapping)
-	var maxRowCount atomic.Int64
-	f.configureConnector = func(c *Connector) {
-		interceptWrites(c, func(_ net.Conn, data []byte) {
-			if match := regexp.MustCompile(`FROM ONLY public.prices WHERE ctid [^;\x00]*`).Find(data); match != nil {
-				maxRowCount.Store(max(maxRowCount.Load(), pgtest.Query[int64](f.server, "SELECT count(*) "+string(match))))
+	for name, schema := range map[string]string{
+		"plain": documentTable,
+		"partitioned": documentTable + ` PARTITION BY HASH (id); DO $$BEGIN FOR i IN 0..63 LOOP
+			EXECUTE format('CREATE TABLE part%1$s PARTITION OF prices FOR VALUES WITH (MODULUS 64, REMAINDER %1$s)', i); END LOOP; END$$`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, schema+documentRows, wholeRowMapping)
+			var maxRowCount atomic.Int64
+			pattern := regexp.MustCompile(`FROM (ONLY )?public.prices WHERE ctid [^;\x00]*`)
+			f.configureConnector = func(c *Connector) {
+				interceptWrites(c, func(_ net.Conn, data []byte) {
+					if match := pattern.Find(data); match != nil {
+						maxRowCount.Store(max(maxRowCount.Load(), pgtest.Query[int64](f.server, "SELECT count(*) "+string(match))))
+					}
+				})
 			}
+			f.startConnector("a").requireWholeRows()
+			require.Positive(t, maxRowCount.Load())
+			require.Less(t, 32000*maxRowCount.Load(), int64(statementBytes*3/2))
 		})
 	}
-	f.startConnector("a").requireWholeRows()
-	require.InDelta(t, statementBytes/32000, maxRowCount.Load(), 100)
 }
 
 // The size is that after pages with small rows.
 func TestTimeoutDividesStatementOfLoad(t *testing.T) {
 	t.Parallel()
-	l := newFixture(t, documentTable, wholeRowMapping).startConnector("a").waitUntilFresh().connectLoader()
+	l := newFixture(t, documentTable+documentRows, wholeRowMapping).startConnector("a").waitUntilFresh().connectLoader()
 	keys, maxBytes := map[string]bool{}, 0
 	require.NoError(t, l.runReader(t.Context(), func(reader *tableReader) error {
-		size := statementSize{pageCount: chunkPageCount, timeout: 100 * time.Millisecond}
+		size := statementSize{slotCount: chunkPageCount * slotsPerPage, timeout: 100 * time.Millisecond}
 		return reader.readChunk(t.Context(), chunk{endPage: 200, leafCount: 1}, &size, func(_ uint32, key, _ []byte) error {
 			if len(keys) == 0 {
 				time.Sleep(2 * size.timeout)

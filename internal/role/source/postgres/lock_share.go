@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"time"
 )
 
 // A statement on a partitioned table locks every partition and each of their indexes. If the server's lock table is
@@ -20,10 +21,14 @@ const lockCountSQL = `SELECT cardinality(ids) + (SELECT count(*) FROM pg_index W
 // lockShareClass is the first key of the advisory locks, and arbitrary.
 const lockShareClass = 0x66726573
 
+// lockShareTimeout keeps a stalled backend from blocking all such loads. It is below defaultLoadSilenceTimeout.
+const lockShareTimeout = time.Minute
+
 // lockShare is the part of the lock table that one of the readerCount readers of a table may use.
 type lockShare struct {
 	readerIndex, readerCount int
 	needsAdvisoryLocks       bool
+	timeout                  time.Duration
 }
 
 func (r *tableReader) loadLockShare(ctx context.Context) error {
@@ -44,6 +49,7 @@ func (r *tableReader) loadLockShare(ctx context.Context) error {
 	if lockCount, transactionLimit, capacity := counts[0], counts[1], counts[2]; err == nil {
 		r.lockShare = &lockShare{
 			readerCount: min(maxReaderCount, max(1, capacity/2/lockCount)), needsAdvisoryLocks: lockCount > transactionLimit,
+			timeout: lockShareTimeout,
 		}
 	}
 	return err
@@ -58,11 +64,17 @@ func (s *lockShare) formatCallSQL(function string) string {
 		function, lockShareClass, s.readerIndex, maxReaderCount-1, s.readerCount)
 }
 
-// acquireLockShare waits without tableLockTimeout, because the connection holds no lock of a table.
+// acquireLockShare waits beyond tableLockTimeout, because the connection holds no lock of a table. After the timeout of
+// the share, the reader continues without one.
 func (r *tableReader) acquireLockShare(ctx context.Context) error {
 	sql := r.lockShare.formatCallSQL("pg_advisory_lock")
 	if sql == "" {
 		return nil
 	}
-	return r.conn.Exec(ctx, "SET LOCAL lock_timeout = 0"+sql+"; SET LOCAL lock_timeout = '"+tableLockTimeout+"'").Close()
+	sql = fmt.Sprintf("SET LOCAL lock_timeout = %d%s; SET LOCAL lock_timeout = '%s'", r.lockShare.timeout.Milliseconds(), sql, tableLockTimeout)
+	err := r.conn.Exec(ctx, sql).Close()
+	if hasErrorCode(err, codeLockNotAvailable) {
+		r.lockShare.needsAdvisoryLocks = false
+	}
+	return err
 }

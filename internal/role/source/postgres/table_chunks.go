@@ -19,8 +19,10 @@ const (
 	// chunkPageCount bounds the pages of one statement, and statementBytes is the intended size of its result.
 	chunkPageCount = 2048
 	statementBytes = 16 << 20
-	// The pages of a statement begin at initialPageCount, and grow by at most pageCountFactor.
-	initialPageCount, pageCountFactor = 8, 8
+	// slotsPerPage divides a page by the offsets of its rows. The last slot has all remaining ones.
+	slotsPerPage = 256
+	// The slots of a statement begin at initialSlotCount, and grow by at most slotCountFactor.
+	initialSlotCount, slotCountFactor = 2 * slotsPerPage, 8
 	minStatementTimeout               = time.Second
 
 	// maxReaderCount bounds the connections that read one table, and so the server's cores that a load takes.
@@ -56,36 +58,54 @@ func listChunks(pageCounts []int, endPage int) chan chunk {
 	return queue
 }
 
-// statementSize limits the next statement of one reader. pageCount is the sum over all leaves.
+// statementSize limits the next statement of one reader. slotCount is the sum over all leaves.
 type statementSize struct {
-	pageCount int
+	slotCount int
 	timeout   time.Duration
 }
 
 // computeNextSize takes the measurements of a statement that has succeeded. The timeout is twice the expected duration,
-// so that a slow disk, network or planner does not reduce the statements to single pages.
-func computeNextSize(pageCount, byteCount int, duration time.Duration) statementSize {
-	next := max(1, min(chunkPageCount, pageCount*pageCountFactor, pageCount*statementBytes/max(1, byteCount)))
-	expected := max(duration, duration*time.Duration(next)/time.Duration(pageCount))
-	return statementSize{pageCount: next, timeout: max(minStatementTimeout, 2*expected)}
+// so that a slow disk, network or planner does not reduce the statements to single rows.
+func computeNextSize(slotCount, byteCount int, duration time.Duration) statementSize {
+	factor := min(slotCountFactor, statementBytes/float64(max(1, byteCount)))
+	expected := time.Duration(float64(duration) * max(1, factor))
+	return statementSize{slotCount: int(float64(slotCount) * factor), timeout: max(minStatementTimeout, 2*expected)}
 }
 
-// readChunk updates size. It visits a row again if the timeout has ended its statement.
-func (r *tableReader) readChunk(ctx context.Context, remaining chunk, size *statementSize, visit rowVisitor) error {
-	for remaining.startPage < remaining.endPage {
-		width := min(remaining.endPage-remaining.startPage, max(1, size.pageCount/remaining.leafCount))
-		if r.statementTimeout = size.timeout; width == 1 {
+// formatSlot returns the lowest ctid of a slot, which counts from the start of a leaf. Offsets begin at 1.
+func formatSlot(slot int) string {
+	return fmt.Sprintf("(%d,%d)", slot/slotsPerPage, slot%slotsPerPage+min(1, slot%slotsPerPage))
+}
+
+// readChunk reads whole pages, or parts of one. It updates size, which is for the start of a page, since the later slots
+// are mostly empty. It visits a row again if the timeout has ended its statement.
+func (r *tableReader) readChunk(ctx context.Context, pages chunk, size *statementSize, visit rowVisitor) error {
+	next := *size
+	for start := pages.startPage * slotsPerPage; start < pages.endPage*slotsPerPage; {
+		offset := start % slotsPerPage
+		if offset == 0 {
+			next = *size
+		}
+		width := max(1, next.slotCount/pages.leafCount)
+		if offset == 0 && width >= slotsPerPage {
+			width = min(width-width%slotsPerPage, pages.endPage*slotsPerPage-start)
+		} else {
+			width = min(width, slotsPerPage-offset)
+		}
+		if r.statementTimeout = next.timeout; width == 1 {
 			r.statementTimeout = 0
 		}
-		bounds := []string{fmt.Sprintf("(%d,0)", remaining.startPage), fmt.Sprintf("(%d,0)", remaining.startPage+width)}
-		switch err := r.readRows(ctx, catalog.Condition{Comparisons: pageRange, Operands: [][]string{bounds}}, visit); {
+		bounds := [][]string{{formatSlot(start), formatSlot(start + width)}}
+		switch err := r.readRows(ctx, catalog.Condition{Comparisons: pageRange, Operands: bounds}, visit); {
 		case err == nil:
-			remaining.startPage += width
-			*size = computeNextSize(width*remaining.leafCount, r.receivedBytes, r.queryDuration)
+			start, next = start+width, computeNextSize(width*pages.leafCount, r.receivedBytes, r.queryDuration)
 		case hasErrorCode(err, codeQueryCanceled) && width > 1:
-			size.pageCount = 1
+			next.slotCount = 1
 		default:
 			return err
+		}
+		if offset == 0 {
+			*size = next
 		}
 	}
 	return nil
@@ -94,7 +114,7 @@ func (r *tableReader) readChunk(ctx context.Context, remaining chunk, size *stat
 // readChunks empties chunks even after an error, so that the other readers end too.
 func (r *tableReader) readChunks(ctx context.Context, chunks <-chan chunk, sink *tableSink) (err error) {
 	visit, writer := sink.newVisitor()
-	size := statementSize{pageCount: initialPageCount, timeout: minStatementTimeout}
+	size := statementSize{slotCount: initialSlotCount, timeout: minStatementTimeout}
 	for next := range chunks {
 		if err == nil {
 			err = r.readChunk(ctx, next, &size, visit)

@@ -251,7 +251,10 @@ func runTableReader(
 	ctx context.Context, conn *pgx.Conn, encoding textEncoding, name string, shape *catalog.Shape,
 	read func(*tableReader) error,
 ) error {
-	if _, err := conn.Exec(ctx, "BEGIN; SET lock_timeout = '"+tableLockTimeout+"'; COMMIT; BEGIN READ ONLY"); err != nil {
+	// Only the connections of loaders have the idle timeout from their start.
+	const beginSQL = "BEGIN; SET lock_timeout = '" + tableLockTimeout + "'; SET idle_in_transaction_session_timeout = '" + idleTimeout +
+		"'; COMMIT; BEGIN READ ONLY"
+	if _, err := conn.Exec(ctx, beginSQL); err != nil {
 		return err
 	}
 	findRole := func(ctx context.Context) (catalog.Reader, error) {
