@@ -78,3 +78,16 @@ func TestSaturationOfNetworkEndsWithItsCause(t *testing.T) {
 		})
 	}
 }
+
+func TestLastingSaturationOfNetworkKeepsGoodput(t *testing.T) {
+	t.Parallel()
+	runWithRegions(t, modelShape{1, 2, 40}, config.Default(), func(t *testing.T, f *modelFleet) {
+		const utilization = 2
+		f.limitPackets(f.caches, utilization, time.Second)
+		f.offerLoad(saturatedLoad, 10*time.Second)
+		assert.Greater(t, f.offerLoad(saturatedLoad, 20*time.Second).answeredShare, 0.5/utilization)
+		f.limitPackets(f.caches, 0.5, time.Second)
+		f.offerLoad(saturatedLoad, 5*time.Second)
+		assert.EqualValues(t, 1, f.offerLoad(saturatedLoad, 2*time.Second).answeredShare)
+	})
+}

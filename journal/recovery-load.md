@@ -24,11 +24,31 @@ A model-labelled test measured these patches 25 to 30 s after a spike, at 50% lo
 - **The allowance follows the open requests,** so a busy client can move all that it has on a paused cache. The debt is a share of it. A debt in attempts, cut to a varying limit, would be forgiven at each fall of that limit.
 - **One attempt is free after 4 s without any.** Without that, `TestSilentReplicasBoundEveryRead` failed: no reply paid the debt, so no hedge found the replica that had recovered.
 
-| allowance, for each open request and ten more | model with three of four caches starved: p99 | runs without a refusal |
+| allowance | model with three of four caches starved: p99 | runs without a refusal | fresh reads in the 5 s of one slow host, and in the next 5 s |
+| --- | --- | --- | --- |
+| No debt | 434 ms | 36 of 36 | |
+| 10, and one for each open request | 621 ms | 34 of 36 | |
+| 20, and two for each | 515 ms | 36 of 36 | 96.2%, 64.2% |
+| **6, and two for each** | 553 ms | 36 of 36 | 99.6%, 98.7%, with the limit of open reads |
+
+A burst of 20 is 2 s of a small client's reads, and sufficed to spread one slow host's queue to the whole shard.
+Pings were as many packets as reads in a collapse, so overdue reads send none while the debt is high. In the model at 70%, that raised the answers of the 10 s after a spike from 72% to 97% with a queue of 1 s, and from 66% to 76% with one of 150 ms.
+
+## First attempts
+At 67% of the packet rate, with a queue of 1 s, bounded further attempts did not suffice. Retransmissions, acknowledgements and the nodes' own traffic, which rose from 1,500 to 3,700 packets a second, kept the queue full.
+`congestionLimit` therefore bounds a client's open reads of a shard. Unlike a throttle by the share of answers, it admits more as the queue drains. It needs a timeout *and* a standing delay outside the cache, so that it refuses no read of a slow path, a distant cache or a resumed one.
+
+| | without it | with it |
 | --- | --- | --- |
-| No debt | 434 ms | 36 of 36 |
-| One attempt | 621 ms | 34 of 36 |
-| **Two attempts** | 515 ms | 36 of 36 |
+| 67%, queue of 1 s, three times the load for 8 s: fresh reads in each 5 s afterwards | 0% for all of 35 s | 0, 0, 72, 100, 100% |
+| 45%, queue of 150 ms, three times the load for 20 s: fresh reads during it, and in the next 5 s (earlier constants) | 36%, 53% | 47%, 73% |
+| Model at twice the limit, queue of 1 s: answers, as a share of the limit | 37% | 72% |
+| Model at 50%, the 10 s after a spike: answers | 95 to 99% | 95 to 96% |
+
+A first version could begin at any time within 20 s of a timeout. At 70% it refused 16% of the reads in later, short queues that would only have been slow.
+
+**Misses.** At 67% with a queue of 1 s, recovery takes 15 s. That shard also fell behind without any trigger, in every run on this busy machine, and twice more within a minute of its recovery.
+In the model at 70% with a queue of 20 ms, 97 to 99.97% are answered 10 to 15 s after a trigger. Goodput during an overload is about 55% of the limit on real TCP.
 
 ## Dials
 The backoff of 2 to 32 s would keep a client from a returned region for 48 s, and [earlier limits](small-fleet.md#one-shard-of-twenty-collapsed) were reverted for such delays.

@@ -191,7 +191,9 @@ func (h *hedger) recordTimeout(elapsed time.Duration) {
 	h.failure = fmt.Errorf("no reply from address=%s within %v", h.peer.Address, h.timeout)
 	if h.options.RequiresFresh {
 		// Only a client's timeout is final. After that of a cache's upstream, the client can ask another cache.
-		h.failure = timeoutError{h.failure}
+		if h.failure = (timeoutError{h.failure}); h.replyCount == 0 {
+			h.pool.selectBudget(h.options).congestion.recordTimeout(h.pool.clock.Now())
+		}
 	}
 	for _, attempt := range h.attempts {
 		if attempt.isOpen && h.pool.discountStalls(elapsed) >= max(h.options.HedgeDelay, elapsed/2) {

@@ -42,8 +42,8 @@ type stateReport struct {
 	receivedAt clock.Time
 }
 
-// observeReply takes the reply to every read, also one that has lost to a hedge.
-func (p *Peer) observeReply(payload []byte) {
+// observeReply takes the reply to every read, also one that has lost to a hedge. It returns how long the node held it.
+func (p *Peer) observeReply(payload []byte) (held time.Duration) {
 	decoder := codec.NewDecoder(payload)
 	header, known := lookup.ReadResponseHeader(&decoder), p.report.Load()
 	if header.HasWaitedForFloor && header.Held > admission.MaxOverloadDelay {
@@ -54,12 +54,13 @@ func (p *Peer) observeReply(payload []byte) {
 		if known != nil {
 			p.report.Store(nil)
 		}
-		return
+		return header.Held
 	}
 	now := p.pool.clock.Now()
 	if known == nil || known.NodeState != header.NodeState || now.Sub(known.receivedAt) >= lookup.ExcessDecayInterval/2 {
 		p.report.Store(&stateReport{header.NodeState, now})
 	}
+	return header.Held
 }
 
 // isWaitingForFloors reports whether reads have just waited for the node's stream, which is no slowness of the node.

@@ -244,6 +244,7 @@ func (p *Peer) runConnection(ctx context.Context, followsTimeout bool) error {
 		return err
 	}
 	defer caller.Close()
+	defer p.updateMinRoundTrip()
 	defer context.AfterFunc(ctx, caller.Close)()
 	defer p.isEjectedRepeatedly.Store(false)
 	workingSet := caller.GetWorkingSet()

@@ -42,6 +42,8 @@ type ranking struct {
 	lossScore, slowScore, overdueCount atomic.Int32
 	// balancedAt is the clock.Time of the last change of slowScore.
 	balancedAt atomic.Int64
+	// minRoundTrip is a time.Duration. It outlasts a connection, because the next may begin behind a queue.
+	minRoundTrip atomic.Int64
 }
 
 func (p *Peer) recordWin() {

@@ -156,6 +156,8 @@ func (p *Pool) StartRead(
 		r.refuseUnsent(admission.RefusalReason)
 	case !r.peer.isWarming(r.sentAt) && r.caller.IsCongested():
 		r.refuseUnsent("the connection to the cache is congested")
+	case r.isShardCongested():
+		r.refuseUnsent("the network to the shard's caches is congested")
 	default:
 		r.caller.QueueRead(&r.request)
 	}
@@ -194,7 +196,7 @@ func (p *Pool) prepareRead(ctx context.Context, options *ReadOptions, timeout ti
 
 func (r *Read) receiveReply(payload []byte, err error) {
 	if err == nil {
-		r.peer.observeReply(payload)
+		r.measureNetworkDelay(r.peer.observeReply(payload))
 	}
 	if !r.isAbandoned.Load() {
 		r.receiveOutcome(payload, err)

@@ -47,7 +47,7 @@ type RetryBudget struct {
 	windowStart time.Time
 	// expiredCount is the part of requestCount from before windowStart.
 	expiredCount, retryCount int64
-	// debt is the used share of an allowance: maxLocalAttempts for each open request and for minRetryCount others, so
+	// debt is the used share of an allowance: maxLocalAttempts for each open request and for minHedgeCount others, so
 	// that all can leave a region that stops. It includes the payments of creditedCount replies.
 	debt          float64
 	creditedCount int64
@@ -112,10 +112,15 @@ func (b *RetryBudget) admitAttempt(limit attemptLimit) bool {
 	return true
 }
 
+func (b *RetryBudget) countOpenRequests() int64 {
+	endedCount := b.repliedCount.Load() + b.unrepliedCount.Load()
+	return b.requestCount.Load() - endedCount
+}
+
 // creditReplies brings debt up to date, and returns what an attempt adds to it. The caller holds the mutex.
 func (b *RetryBudget) creditReplies() (attemptCost float64) {
-	repliedCount, unrepliedCount := b.repliedCount.Load(), b.unrepliedCount.Load()
-	attemptCost = 1 / float64(maxLocalAttempts*(minRetryCount+b.requestCount.Load()-repliedCount-unrepliedCount))
+	repliedCount := b.repliedCount.Load()
+	attemptCost = 1 / float64(maxLocalAttempts*(minHedgeCount+b.countOpenRequests()))
 	b.debt, b.creditedCount = max(0, b.debt-float64(repliedCount-b.creditedCount)*attemptCost/requestsPerRetry), repliedCount
 	return attemptCost
 }

@@ -10,8 +10,9 @@ import (
 // ShardBudget bounds the hedges, retries and optional dials of the reads of one shard. With one budget for all of n
 // shards, an overloaded one would get n times its share of those.
 type ShardBudget struct {
-	retries *RetryBudget
-	breaker circuitBreaker
+	retries    *RetryBudget
+	breaker    circuitBreaker
+	congestion congestionLimit
 	// optionalDialCost is the number of requests that pay for the optional dials so far.
 	optionalDialCost atomic.Int64
 }
