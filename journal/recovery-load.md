@@ -52,7 +52,11 @@ In the model at 70% with a queue of 20 ms, 97 to 99.97% are answered 10 to 15 s 
 
 ## Dials
 The backoff of 2 to 32 s would keep a client from a returned region for 48 s, and [earlier limits](small-fleet.md#one-shard-of-twenty-collapsed) were reverted for such delays.
-A dial that nothing answers costs a SYN a second, so the existing backoff of at most 5 s is kept. What was costly was a dial that got through and was then discarded, and so the handshake after a timeout has 10 s.
+A dial that nothing answers costs only a SYN a second. What was costly was a dial that got through and was then discarded.
+
+The first version backed off for up to 5 s after any timeout, and gave the next handshake 10 s. The simulation found both wrong: it requires every read 2 s after the nodes are ready, and seed 1 failed in 7 of 16 runs.
+A handshake that a power loss had cut off hung for those 10 s. A handshake now has four times its own connect's duration, and at least 3 s. The backoff is at most 1 s, and begins with the second timeout in a row. With it from the first, 1 of 24 runs still failed, and now none of 72.
+
 Only a *returned* node ends its region's backoff, and only with a prompt handshake: in a collapse, the caches of other shards answer all the time. Nodes still repeat a SYN every 250 ms, because they are few and a partition should end soon.
 
 ## Commits

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
+	"time"
 
+	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -20,7 +22,11 @@ func newNetwork(dial dialerNetwork) wire.Network {
 type resettingNetwork struct{ wire.Network }
 
 func (n resettingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	startedAt := time.Now()
 	socket, err := n.Network.Dial(ctx, address)
+	if err == nil {
+		routing.ReportConnectDuration(ctx, time.Since(startedAt))
+	}
 	if tcp, isTCP := socket.(interface{ SetLinger(int) error }); isTCP && err == nil {
 		_ = tcp.SetLinger(0) // It fails only if the socket is closed, which the handshake reports.
 	}

@@ -15,6 +15,8 @@ import (
 	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -49,19 +51,19 @@ func TestCallsDoNotShortenBackoffAfterTimeouts(t *testing.T) {
 				cancel()
 			}
 		}
-		require.Less(t, network.dialCount.Load(), int64(peerCount*duration/wire.DialTimeout*6/10))
+		require.Less(t, network.dialCount.Load(), int64(peerCount*duration/(wire.DialTimeout+500*time.Millisecond)))
 	})
 }
 
-// cutNetwork holds each dial that starts while isCut until its timeout.
+// cutNetwork rejects each dial while isCut, too late for a closed port.
 type cutNetwork struct {
 	*simnet.Network
 	isCut atomic.Bool
 }
 
 func (n *cutNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	if n.isCut.Load() {
-		<-ctx.Done()
+	if n.isCut.Load() && watch.Sleep(ctx, 300*time.Millisecond) && n.isCut.Load() {
+		return nil, net.ErrClosed
 	}
 	return n.Network.Dial(ctx, address)
 }
@@ -92,9 +94,8 @@ func TestReturnedNodeEndsBackoffOfItsRegion(t *testing.T) {
 		for countConnected(peers) == 0 {
 			time.Sleep(10 * time.Millisecond)
 		}
-		time.Sleep(200 * time.Millisecond)
-		// The others are in a dial, for under half of the time.
-		require.Greater(t, countConnected(peers), len(peers)/4)
+		time.Sleep(300 * time.Millisecond)
+		require.Len(t, peers, countConnected(peers))
 	})
 }
 
@@ -105,4 +106,26 @@ func countConnected(peers []*routing.Peer) (count int) {
 		}
 	}
 	return count
+}
+
+// queuedNetwork reports the duration of each connect, as that of a client does.
+type queuedNetwork struct{ *simnet.Host }
+
+func (n queuedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	defer func(startedAt time.Time) { routing.ReportConnectDuration(ctx, time.Since(startedAt)) }(time.Now())
+	return n.Host.Dial(ctx, address)
+}
+
+func TestHandshakeBehindLongQueueIsNotDiscarded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, node := simnet.New(), testenv.NewNode("node", topology.RoleReplica)
+		network.SetLinks([]string{"client", "node"}, func(_, _ string) simnet.Link { return simnet.Link{Delay: time.Second} })
+		env := testenv.New(t, network.NewHost("node"), &topology.Map{Nodes: []topology.Node{node}}, "node", nil)
+		serving.RegisterReadService(env, nil, &fakeNode{})
+		testenv.Serve(t, env)
+		pool := routing.NewPool(&wire.Endpoint{Network: queuedNetwork{network.NewHost("client")}}, wire.ServiceRead, clock.NewRuntime())
+		defer pool.Close()
+		_, err := pool.GetPeer(node.NodeAddress).GetCaller(t.Context())
+		require.NoError(t, err)
+	})
 }

@@ -177,9 +177,9 @@ func (p *Peer) maintainConnection() {
 	if p.isInUse.Load() {
 		lastUse = time.Now()
 	}
-	for hasTimedOut := false; ; {
+	for timeoutCount := 0; ; {
 		dialedAt := time.Now()
-		err := p.runConnection(ctx, hasTimedOut)
+		err := p.runConnection(ctx)
 		if p.isInUse.Swap(false) {
 			lastUse = time.Now()
 		}
@@ -188,10 +188,12 @@ func (p *Peer) maintainConnection() {
 		}
 		lost, duration := p.link.Load(), time.Since(dialedAt)
 		isRejected := p.pool.discountStalls(duration) < maxRejectionLatency
-		// A late rejection has waited in a queue too.
-		hasTimedOut = lost.caller == nil && !isRejected || errors.Is(err, context.DeadlineExceeded)
+		// A late rejection has waited in a queue, and counts as a timeout.
+		if timeoutCount++; lost.caller != nil || isRejected {
+			timeoutCount = 0
+		}
 		p.silentAt = cmp.Or(p.silentAt, time.Now())
-		if lost.caller != nil && !lost.isSilent && !hasTimedOut && duration >= redialDelay {
+		if lost.caller != nil && !lost.isSilent && duration >= redialDelay {
 			// The connection may have been half-open since a reboot of the node's host.
 			p.link.Store(link{isSilent: true})
 			continue
@@ -200,7 +202,8 @@ func (p *Peer) maintainConnection() {
 		if isRejected {
 			failed.rejectedAt = dialedAt
 		}
-		if p.link.Store(failed); !p.waitForNextDial(ctx, hasTimedOut) {
+		// One timeout can be that of a handshake whose node has lost power, and is running again.
+		if p.link.Store(failed); !p.waitForNextDial(ctx, timeoutCount > 1) {
 			return
 		}
 	}
@@ -230,16 +233,9 @@ func (p *Peer) endSilence(caller *wire.Caller) {
 	p.link.Store(link{caller: caller})
 }
 
-func (p *Peer) runConnection(ctx context.Context, followsTimeout bool) error {
-	timeout := wire.DialTimeout
-	if followsTimeout || p.pool.IsStarting.Load() {
-		timeout = StartDialTimeout
-	}
+func (p *Peer) runConnection(ctx context.Context) error {
 	dialedAt := time.Now()
-	dialCtx, cancel := p.pool.endpoint.Stalls.WithTimeout(ctx, timeout)
-	caller, err := p.pool.endpoint.DialCaller(dialCtx, p.Address, p.pool.service)
-	err = watch.ExplainCancellation(dialCtx, err)
-	cancel()
+	caller, err := p.dial(ctx)
 	if err != nil {
 		return err
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// StartDialTimeout outlasts the queue of handshakes of a fleet that starts, or that has made a dial time out. For other
-// dials it would delay the replacement of a handshake whose node has lost power.
+// StartDialTimeout outlasts the queue of handshakes of a fleet that starts. Later it would delay the replacement of a
+// handshake whose node has lost power.
 const StartDialTimeout = 10 * time.Second
 
 // Pool holds one Peer for each address of one service.

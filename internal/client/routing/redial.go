@@ -12,10 +12,10 @@ import (
 const (
 	// A rejected dial is repeated after redialDelay, or after minRedialDelay if a read waits for that.
 	redialDelay, minRedialDelay = 100 * time.Millisecond, 5 * time.Millisecond
-	// While no call needs the node, and after a timeout, that grows to 1/redialDivisor of its silence, up to maxRedialDelay.
+	// While no call needs the node, and after repeated timeouts, that grows to 1/redialDivisor of its silence, up to maxRedialDelay.
 	redialDivisor  = 8
 	maxRedialDelay = time.Second
-	// A client multiplies that by half of Pool.redialCount, up to maxRedialFactor. The dials to a lost
+	// After a rejection, a client multiplies that by half of Pool.redialCount, up to maxRedialFactor. The dials to a lost
 	// region would otherwise take more processor time than its reads.
 	maxRedialFactor = 5
 	// maxRejectionLatency is above the round trip between two regions, and maxPromptDialDuration above three.
@@ -49,7 +49,7 @@ func (p *Peer) setRedialed(isRedialed bool) {
 	p.isRedialed = isRedialed
 }
 
-// waitForNextDial reports false if ctx has ended. After a timeout no call shortens the wait, because the dials of all
+// waitForNextDial reports false if ctx has ended. After repeated timeouts no call shortens the wait, because the dials of all
 // callers may be what fills the node's network.
 func (p *Peer) waitForNextDial(ctx context.Context, hasTimedOut bool) bool {
 	p.setRedialed(true)
@@ -59,6 +59,8 @@ func (p *Peer) waitForNextDial(ctx context.Context, hasTimedOut bool) bool {
 	}
 	redialRequests, failedCalls := p.redialRequests, p.failedCalls
 	if hasTimedOut {
+		// Nothing ends this wait if every peer has timed out, so it bounds the outage after a partition.
+		backoff = min(backoff, maxRedialDelay)
 		backoff, redialRequests, failedCalls = backoff/2+rand.N(backoff/2+1), nil, nil
 	}
 	backoffEnded := time.After(backoff)

@@ -1,0 +1,49 @@
+package routing
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// dialRoundTripCount covers TCP, TLS, the Hello and one retransmission.
+const dialRoundTripCount = 4
+
+type connectDurationKey struct{}
+
+// ReportConnectDuration lets the wire.Network of a Pool extend the dial of ctx. Behind a long queue every handshake
+// would otherwise be discarded and repeated.
+func ReportConnectDuration(ctx context.Context, duration time.Duration) {
+	if stored, isSet := ctx.Value(connectDurationKey{}).(*atomic.Int64); isSet {
+		stored.Store(int64(duration))
+	}
+}
+
+// dial ends after wire.DialTimeout, or up to StartDialTimeout if its first round trip was slow.
+func (p *Peer) dial(ctx context.Context) (*wire.Caller, error) {
+	var connectDuration atomic.Int64
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, connectDurationKey{}, &connectDuration))
+	defer cancel(nil)
+	timeout := wire.DialTimeout
+	if p.pool.IsStarting.Load() {
+		timeout = StartDialTimeout
+	}
+	go func() {
+		p.pool.sleepWithoutStalls(ctx, timeout)
+		if extension := min(dialRoundTripCount*time.Duration(connectDuration.Load()), StartDialTimeout) - timeout; extension > 0 {
+			p.pool.sleepWithoutStalls(ctx, extension)
+		}
+		cancel(context.DeadlineExceeded)
+	}()
+	caller, err := p.pool.endpoint.DialCaller(ctx, p.Address, p.pool.service)
+	return caller, watch.ExplainCancellation(ctx, err)
+}
+
+func (p *Pool) sleepWithoutStalls(ctx context.Context, duration time.Duration) {
+	ctx, cancel := p.endpoint.Stalls.WithTimeout(ctx, duration)
+	defer cancel()
+	<-ctx.Done()
+}
