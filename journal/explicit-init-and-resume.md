@@ -44,7 +44,7 @@ Both extended models first failed:
 
 | executions that a member cannot tell apart | script |
 | --- | --- |
-| Every member reboots; or every member, or a standalone one, reboots on a copy from an earlier stop. Disks and messages are equal. | [majority-forgets-synced-writes](../test/knownbugs/testdata/durability/majority-forgets-synced-writes/run) |
+| Every member reboots; or every member, or a standalone one, reboots on a copy from an earlier stop. Disks and messages are equal. | [cluster-up-serves-old-copy](../test/knownbugs/testdata/history/cluster-up-serves-old-copy/run). Three members now [ask the replicas](waiting-for-replicas.md). |
 | The leader crashes before a commit; or after it, and the only other member with the entry is restored with its memory. The remaining members' states are equal. | [restored-memory-forgets-write](../test/knownbugs/testdata/durability/restored-memory-forgets-write/run) |
 
 **Cost.** One deployment step. A growable source of one or two needs an operator after a reboot, and a sole voter after any stop of over 4 s, or 1 s on loopback.

@@ -19,7 +19,7 @@ import (
 
 type sourceCommand struct {
 	Init        sourceInitCommand   `cmd:"" help:"Start a new cluster on running source members that are all empty."`
-	Resume      sourceResumeCommand `cmd:"" help:"Confirm that the data directories of a waiting source of one or two members are its latest."`
+	Resume      sourceResumeCommand `cmd:"" help:"Confirm that the data directories of a waiting source are its latest."`
 	DeclareLost declareLostCommand  `cmd:"" help:"Let recovering members stop waiting for a member whose disk is gone for good, or accept a loss that they have found."`
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -36,6 +37,8 @@ const (
 
 // errFatal marks a failed check that waiting cannot repair.
 var errFatal = errors.New("the cluster cannot start")
+
+var errAwaitsReplicas = errors.New("the source has rebooted")
 
 // listStages orders the start of a large cluster, whose waiting nodes would otherwise starve the
 // source with their retries.
@@ -70,11 +73,18 @@ func (c *Cluster) startUntilReady(ctx context.Context) error {
 func (c *Cluster) startStages(ctx context.Context, stages [][]topology.Node) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.options.ReadyTimeout, fmt.Errorf("the cluster is not ready after %v", c.options.ReadyTimeout))
 	defer cancel()
-	for _, stage := range stages {
+	for i, stage := range stages {
 		if err := c.startEach(ctx, stage); err != nil {
 			return err
 		}
-		if err := c.retryCheck(ctx, c.checkStatuses); err != nil {
+		if err := c.retryCheck(ctx, func(ctx context.Context) error {
+			failure := c.checkStatuses(ctx)
+			// After a reboot the source waits for the replicas, which the second stage starts.
+			if i == 0 && len(stages) > 1 && errors.Is(failure, errAwaitsReplicas) && !errors.Is(failure, errFatal) {
+				return nil
+			}
+			return failure
+		}); err != nil {
 			return err
 		}
 	}
@@ -148,6 +158,8 @@ func (c *Cluster) checkStatuses(ctx context.Context) (failure error) {
 		switch {
 		case failures[i] != nil:
 			nodeFailure = fmt.Errorf("node %s: %w", member.Name, failures[i])
+		case status.GetRecoveryState() == recovery.AwaitsReplicas:
+			nodeFailure = fmt.Errorf("%w: node %s: %s", errAwaitsReplicas, member.Name, status.DescribeWait())
 		case !status.IsReady && !status.AwaitsRestore:
 			nodeFailure = fmt.Errorf("node %s: %s (log: %s)", member.Name, status.DescribeWait(), c.directory.getLogFile(member.Name))
 		}

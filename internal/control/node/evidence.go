@@ -31,7 +31,7 @@ func (n *node) getObservation() *wire.Observation {
 	observation := &wire.Observation{TopologyVersion: document.GetVersions().Topology, SourceNames: listSourceNames(document.Topology), NodeAddress: n.env.Self.NodeAddress}
 	if n.env.Self.Role != topology.RoleSource {
 		status := n.getRoleStatus()
-		observation.Position = uint64(max(status.AppliedIndex, status.UnservedIndex))
+		observation.Position, observation.IsStoreClosed = uint64(max(status.AppliedIndex, status.UnservedIndex)), status.IsStoreClosed
 	}
 	return observation
 }

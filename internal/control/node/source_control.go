@@ -94,7 +94,7 @@ func ResumeSource(ctx context.Context, nodes []topology.Node) (resumedNames []st
 	err = pollMembers(ctx, nodes, func(addresses []string, statuses []Status) (bool, error) {
 		for i, status := range statuses {
 			switch state := status.GetRecoveryState(); {
-			case state == recovery.AwaitsResume:
+			case state.AcceptsResume():
 				err := ResumeMember(ctx, addresses[i])
 				if err == nil {
 					resumedNames = append(resumedNames, status.Name)
@@ -194,7 +194,7 @@ func InitializeMember(ctx context.Context, httpAddress string, request InitReque
 	return callNodeWithin(ctx, controlTimeout, http.MethodPost, httpAddress, InitRoute, bytes.NewReader(body), &Status{})
 }
 
-// ResumeMember confirms the data directory of the member at httpAddress, which must be in recovery.AwaitsResume.
+// ResumeMember confirms the data directory of the member at httpAddress, whose recovery.State must accept that.
 func ResumeMember(ctx context.Context, httpAddress string) error {
 	return callNodeWithin(ctx, controlTimeout, http.MethodPost, httpAddress, ResumeRoute, nil, &Status{})
 }

@@ -117,6 +117,7 @@ type Node struct {
 	hasVerifiedTail bool
 	// observations has an entry for each cluster ID.
 	observations   map[string]peerObservations
+	replicaAnswers map[string]replicaAnswer
 	branchCheck    branchCheck
 	pendingRestart *pendingRestart
 	reads          readState
@@ -158,6 +159,7 @@ func newNode(env *environment.Environment, machine StateMachine, sizes limits) (
 	n.updateJoining()
 	n.publishStatus()
 	env.Server.Handle(wire.ServiceConsensus, n.transport.serveConnection)
+	n.replicaAnswers = map[string]replicaAnswer{}
 	env.Server.OnObservation = n.recordObservation
 	return n, nil
 }

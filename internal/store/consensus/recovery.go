@@ -63,6 +63,7 @@ func (n *Node) buildView() *recovery.View {
 		ObserverName: observed.positionName, LineageConflict: n.describeConflict(observed),
 		ObservedNames: n.listObservedNames(), Links: map[string]recovery.Link{},
 	}
+	view.ObservedReplicaCount, view.SilentReplicaNames = n.summarizeReplicas()
 	for name, origin := range n.transport.reportOrigins {
 		switch {
 		case !n.transport.isCurrent(origin.lane):
@@ -110,6 +111,9 @@ func (n *Node) tickRecovery() {
 	switch phase, isDue := n.recovery.GetPhase(), n.tickCount%pollIntervalTicks == 0; {
 	case phase == recovery.PhaseCheckingEvidence, isDue && phase != recovery.PhaseTrusted:
 		n.performEffects(n.recovery.StartPoll(n.buildView()))
+		if n.recovery.GetWait().State == recovery.AwaitsReplicas {
+			n.surveyReplicas()
+		}
 	case isDue && n.membership.countVoters() == 1:
 		if err := n.evidence.SaveRunningTime(n.env.Clock.ReadWallTime()); err != nil {
 			n.stop(err)

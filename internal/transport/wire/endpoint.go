@@ -105,7 +105,7 @@ type Hello struct {
 	ClusterVersions version.Range[version.Cluster] `json:"cluster_versions,omitzero"`
 	// Token is the dialer's secret. It is never left in Conn.Peer.
 	Token string `json:"token,omitempty"`
-	// Observation is sent by a node that has a cluster ID.
+	// Observation is sent by a dialer that has a cluster ID, and to Endpoint.FetchHello.
 	Observation *Observation `json:"observation,omitempty"`
 	// Error is why the acceptor rejects the connection.
 	Error string `json:"error,omitempty"`
@@ -118,6 +118,8 @@ type Observation struct {
 	// Position is a commit index that the node has applied. It is zero on a source member.
 	Position        uint64 `json:"position"`
 	TopologyVersion uint64 `json:"topology_version"`
+	// IsStoreClosed says that the node can have a higher Position on its disk.
+	IsStoreClosed bool `json:"is_store_closed,omitempty"`
 	// SourceNames are the source members of that topology.
 	SourceNames []string `json:"source_names"`
 	// NodeAddress is where the node listens, which a peer with an earlier topology may not know.
@@ -195,6 +197,7 @@ func (e *Endpoint) Dial(ctx context.Context, address string, service Service) (*
 }
 
 // FetchHello returns the handshake of the node at address, even if that has not joined a cluster. It adopts nothing.
+// For a source member it has the node's Observation.
 func (e *Endpoint) FetchHello(ctx context.Context, address string) (Hello, error) {
 	conn, err := e.dial(ctx, address, ServiceSettings, func(*Conn) error { return nil })
 	if err != nil {

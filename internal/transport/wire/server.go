@@ -150,7 +150,11 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, isMagicByteRe
 		rejection = s.acceptClusterVersion(ctx, conn)
 	}
 	announced := s.endpoint.ClusterVersion.GetActive()
-	if err := s.endpoint.sendHello(conn, Hello{Service: conn.Peer.Service}, rejection); err == nil && rejection == nil && timeout.Stop() {
+	hello := Hello{Service: conn.Peer.Service}
+	if rejection == nil && hello.Service == ServiceSettings && conn.Peer.Role == topology.RoleSource && s.endpoint.GetObservation != nil {
+		hello.Observation = s.endpoint.GetObservation()
+	}
+	if err := s.endpoint.sendHello(conn, hello, rejection); err == nil && rejection == nil && timeout.Stop() {
 		descriptors.GetSlot(ctx).MarkAuthenticated()
 		if conn.nodeEndpoint != nil {
 			s.endpoint.ClusterVersion.addNodeConn(conn, announced)

@@ -101,6 +101,26 @@ func (r *round) mayPredateGrowth() bool {
 	return r.countVoters() <= MaxMinorityVoterCount && !r.members.IsStandalone && len(currentNames) == 0
 }
 
+// mayPredateReplicas reports whether a majority of the voters can be on old disks, with the later commits only on
+// replicas that have yet to answer. One or two voters are covered by mayPredateGrowth, or have been made standalone.
+func (r *round) mayPredateReplicas() bool {
+	currentNames := r.selectVoters(func(answer Report) bool { return answer.KnowsGenerations })
+	return r.countVoters() > MaxMinorityVoterCount && r.floor.Index > BootstrapIndex && len(currentNames) <= r.countVoters()/2 &&
+		(len(r.view.SilentReplicaNames) > r.view.ObservedReplicaCount || r.findComparedPosition() < r.view.ObservedPosition)
+}
+
+// findComparedPosition returns the highest observed commit index that every log has been compared with. A report shows
+// the loss only of a commit that was observed before its poll.
+func (r *round) findComparedPosition() freshness.CommitIndex {
+	position := r.view.ObservedPosition
+	for name, answer := range r.reports {
+		if name != r.ownName {
+			position = min(position, answer.Poll.ObservedPosition)
+		}
+	}
+	return position
+}
+
 // decide returns AwaitsFloor or AwaitsInit if the reports are sufficient. lostNames are those of Machine.DeclareLost.
 func (r *round) decide(lostNames []string, isSecondCluster bool) Wait {
 	missing := strings.Join(slices.DeleteFunc(slices.Clone(r.absentNames), func(name string) bool {
@@ -173,14 +193,7 @@ func (r *round) computeRevokedPosition() freshness.CommitIndex {
 	if r.view.LineageConflict != "" {
 		return freshness.MaxCommitIndex
 	}
-	// A report shows the loss only of a commit that was observed before its poll.
-	position := r.view.ObservedPosition
-	for name, answer := range r.reports {
-		if name != r.ownName {
-			position = min(position, answer.Poll.ObservedPosition)
-		}
-	}
-	if position <= r.maxPosition {
+	if r.findComparedPosition() <= r.maxPosition {
 		return 0
 	}
 	// These logs may never have been served. A subscriber beyond them has the later history, and keeps its watermark.

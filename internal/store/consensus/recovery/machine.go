@@ -65,6 +65,10 @@ type View struct {
 	// ObservedNames are the members that other nodes, or the topology file, have revealed.
 	ObservedNames []string
 	Links         map[string]Link
+	// ObservedReplicaCount replicas have shown this process their commit index, and SilentReplicaNames have not answered.
+	// An empty replica is in neither.
+	ObservedReplicaCount int
+	SilentReplicaNames   []string
 }
 
 // Effects is what the member must do after an event, in the order of the fields.
@@ -244,7 +248,7 @@ func (m *Machine) Initialize(isStandalone bool, view *View) (Effects, error) {
 
 // Resume is the operator's statement that the data directory is the member's latest.
 func (m *Machine) Resume(view *View) (Effects, error) {
-	if m.wait.State != AwaitsResume {
+	if !m.wait.State.AcceptsResume() {
 		return Effects{}, ErrNotAwaited
 	}
 	m.isConfirmed = true

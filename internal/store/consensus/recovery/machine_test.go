@@ -57,6 +57,7 @@ func (s *scenario) startUntrusted() (*Machine, Effects) {
 }
 
 func TestTransitions(t *testing.T) {
+	silenceReplica := func(s *scenario) { s.SilentReplicaNames = []string{"r"} }
 	for name, test := range map[string]struct {
 		memberCount int
 		lastIndex   uint64
@@ -75,9 +76,20 @@ func TestTransitions(t *testing.T) {
 		"a reboot of one":             {1, 8, func(*scenario) {}, AwaitsResume},
 		"a reboot of two":             {2, 8, func(*scenario) {}, AwaitsResume},
 		"a reboot of three":           {3, 8, func(*scenario) {}, AwaitsFloor},
-		"a standalone member":         {1, 8, func(s *scenario) { s.Members.IsStandalone = true }, AwaitsFloor},
-		"a voter with evidence":       {2, 8, func(s *scenario) { s.others["b"].KnowsGenerations = true }, AwaitsFloor},
-		"a confirmed voter":           {2, 8, func(s *scenario) { s.others["b"].IsConfirmed = true }, AwaitsFloor},
+		"half of the replicas":        {3, 8, func(s *scenario) { s.ObservedReplicaCount, s.SilentReplicaNames = 1, []string{"r"} }, AwaitsFloor},
+		"a silent replica":            {3, 8, silenceReplica, AwaitsReplicas},
+		"a silent replica and a minority with evidence": {3, 8, func(s *scenario) {
+			silenceReplica(s)
+			s.others["b"].KnowsGenerations = true
+		}, AwaitsReplicas},
+		"a silent replica and a majority with evidence": {3, 8, func(s *scenario) {
+			silenceReplica(s)
+			s.others["b"].KnowsGenerations, s.others["c"].KnowsGenerations = true, true
+		}, AwaitsFloor},
+		"a silent replica and a standalone member": {1, 8, func(s *scenario) { silenceReplica(s); s.Members.IsStandalone = true }, AwaitsFloor},
+		"a standalone member":                      {1, 8, func(s *scenario) { s.Members.IsStandalone = true }, AwaitsFloor},
+		"a voter with evidence":                    {2, 8, func(s *scenario) { s.others["b"].KnowsGenerations = true }, AwaitsFloor},
+		"a confirmed voter":                        {2, 8, func(s *scenario) { s.others["b"].IsConfirmed = true }, AwaitsFloor},
 		"a learner with evidence": {2, 8, func(s *scenario) {
 			s.others["b"].KnowsGenerations, s.others["b"].IsLearner = true, true
 		}, AwaitsResume},
@@ -110,7 +122,7 @@ func TestTransitions(t *testing.T) {
 			require.Equal(t, test.expected == AwaitsInit, effects.StartsCluster)
 			require.Equal(t, effects.StartsCluster, err == nil)
 			_, err = m.Resume(&s.View)
-			require.Equal(t, test.expected == AwaitsResume, err == nil)
+			require.Equal(t, test.expected == AwaitsResume || test.expected == AwaitsReplicas, err == nil)
 			require.Equal(t, err == nil || test.expected == AwaitsFloor, m.GetPhase() == PhaseBelowFloor)
 			effects, err = m.DeclareLost("a", &s.View)
 			require.NoError(t, err)

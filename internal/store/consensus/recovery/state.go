@@ -39,6 +39,9 @@ const (
 	AwaitsSync          State = "awaits_sync"
 )
 
+// AwaitsReplicas ends by itself once the replicas run, or else with Machine.Resume.
+const AwaitsReplicas State = "awaits_replicas"
+
 // The states that need the operator.
 const (
 	AwaitsInit              State = "awaits_init"
@@ -55,6 +58,9 @@ func (s State) IsRecovering() bool { return s != Recovered && s != AwaitsEvidenc
 
 // AwaitsAcceptance reports whether Machine.DeclareLost with the member's own name ends s.
 func (s State) AwaitsAcceptance() bool { return s == AwaitsNewerDirectory || s == AwaitsOneCluster }
+
+// AcceptsResume reports whether Machine.Resume ends s.
+func (s State) AcceptsResume() bool { return s == AwaitsResume || s == AwaitsReplicas }
 
 // GetCommand returns the operator's command that ends s without a loss, or "".
 func (s State) GetCommand() string {

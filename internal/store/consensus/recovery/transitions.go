@@ -113,6 +113,10 @@ func (m *Machine) evaluateRound(r *round) {
 	case state == AwaitsInit:
 	case loss == lossNone && r.mayPredateGrowth() && !m.isConfirmed:
 		m.wait = resumeWait
+	case loss == lossNone && r.mayPredateReplicas() && !m.isConfirmed:
+		m.wait = newWait(AwaitsReplicas, "half of the replicas, which can reveal an old data directory: start replicas=%s, "+
+			"or run `%s` if the members' data directories are their latest",
+			strings.Join(r.view.SilentReplicaNames, ","), AwaitsResume.GetCommand())
 	default:
 		m.adoptFloor(r, loss)
 	}
