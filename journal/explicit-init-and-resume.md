@@ -23,7 +23,7 @@ and a copy from before a growth. Only the operator knows which it is. The analys
   A flag such as `--growable` that still made the calls would have kept the bug for exactly the sources that grow. The directory stores the flag: at first it did not, and a later start without it resumed a copy from before a growth.
   Two holes were left at first, and each lost a write: a source that had shrunk from three members, and a directory of cd0fa5f, both stayed growable while `cluster up` resumed them.
   Now it resumes only a source that it also makes standalone, and the directory records a start with three members. Never resuming would have made every small directory of cd0fa5f wait for an operator.
-  A copy from before the upgrade is byte for byte a directory that is being upgraded, so that one is still served.
+  A copy from before the upgrade is byte for byte a directory that is being upgraded, so that one was still served. `cluster up` [has since stopped resuming](bugs/cluster-up-resumes-earlier-release.md).
 - **No timeout was deleted.** I expected to drop the 4 s wait for dialers. It is still the only check before a standalone member serves an old copy or an operator errs, and it bounds
   the downtime within which a sole voter cannot have recovered elsewhere. Without that bound every restart of the process would need `resume`.
   A slow `cluster restart` exceeded it. The process now passes its start time to the next executable, so a voter that has run in this very process has no downtime, as after a pause.

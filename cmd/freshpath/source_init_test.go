@@ -122,7 +122,7 @@ func (c *testCluster) requireWaitForResume() {
 	require.Contains(c.t, log.text.String(), "freshpath source resume")
 }
 
-func TestClusterUpResumesOnlyWithoutEarlierManualInit(t *testing.T) {
+func TestClusterUpResumesNoSourceThatCanGrow(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Options{Shape: smallShape, IsManualInit: true})
 	c.requireSuccess("set price:a 4711")
@@ -131,9 +131,8 @@ func TestClusterUpResumesOnlyWithoutEarlierManualInit(t *testing.T) {
 
 	// The directory of an earlier release lacks this file.
 	require.NoError(t, os.Remove(filepath.Join(c.directory, "supervisor", "origin.json")))
-	c = c.restartSupervisor(smallShape)
-	require.Contains(t, c.requireSuccess("get price:a"), "4711")
-	c.requireFailure("source init", "is_standalone=true")
+	c.requireWaitForResume()
+	require.Contains(t, startCluster(t, c.options).requireSuccess("get price:a"), "4711")
 }
 
 func TestClusterUpDoesNotResumeShrunkSource(t *testing.T) {

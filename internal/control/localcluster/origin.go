@@ -25,7 +25,7 @@ type origin struct {
 	BackupID string `json:"backup_id"`
 }
 
-// canGrow reports whether the source may take further members. `cluster up` makes any other source standalone.
+// canGrow reports whether the source may take further members. `cluster up` initializes any other as standalone.
 func (o origin) canGrow() bool { return o.IsManualInit || o.HadLargeSource }
 
 // loadOrigin returns the stored origin, and its successor for a start with options and plan. It refuses a restore into

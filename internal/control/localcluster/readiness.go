@@ -91,9 +91,6 @@ func (c *Cluster) startStages(ctx context.Context, stages [][]topology.Node) err
 	if err := c.retryCheck(ctx, c.checkSettings); err != nil {
 		return err
 	}
-	if err := c.retryCheck(ctx, c.makeSourceStandalone); err != nil {
-		return err
-	}
 	if c.IsRestoring() { // `freshpath restore` needs cluster.json to finish.
 		return nil
 	}

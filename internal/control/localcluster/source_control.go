@@ -16,7 +16,7 @@ import (
 
 // confirmSource makes the call for which a starting member waits in state. The start of a whole cluster is the
 // operator's statement about its directory only, so a source with a joined member is left to the operator. So is the
-// resumption of a source that can grow, because the directory could be a copy from before a growth.
+// resumption of a source that is not standalone, because the directory could be a copy from before a growth.
 func (c *Cluster) confirmSource(ctx context.Context, member topology.Node, state recovery.State) error {
 	if state != recovery.AwaitsInit && state != recovery.AwaitsResume {
 		return nil
@@ -25,15 +25,8 @@ func (c *Cluster) confirmSource(ctx context.Context, member topology.Node, state
 	if err != nil {
 		return err
 	}
-	isManual := c.directory.origin.canGrow()
-	if state == recovery.AwaitsInit {
-		isManual = c.directory.origin.IsManualInit && c.options.Restore == nil
-	}
-	if hasJoinedMember || isManual {
+	if hasJoinedMember || state == recovery.AwaitsResume || c.directory.origin.IsManualInit && c.options.Restore == nil {
 		return c.notifyOperator(state.GetCommand() + " --address " + member.HTTPAddress)
-	}
-	if state == recovery.AwaitsResume {
-		return node.ResumeMember(ctx, member.HTTPAddress)
 	}
 	for _, planned := range c.placement.Nodes {
 		clusterID := node.ReadClusterID(c.directory.getDataDirectory(planned.Name))
@@ -54,20 +47,6 @@ func (c *Cluster) hasJoinedMember(ctx context.Context, member topology.Node) (bo
 		planned, _ := c.placement.FindNode(listed.Name)
 		return planned.NodeAddress != listed.NodeAddress
 	}), nil
-}
-
-// makeSourceStandalone prevents the growth of a source that confirmSource would resume. Only the source of an earlier
-// release is not standalone from its initialization.
-func (c *Cluster) makeSourceStandalone(ctx context.Context) error {
-	sources := members.List(c.placement)
-	if c.directory.origin.canGrow() || !c.directory.isReused || c.options.Host != nil ||
-		c.directory.config.Postgres != nil {
-		return nil
-	}
-	if hasJoinedMember, err := c.hasJoinedMember(ctx, sources[0]); hasJoinedMember || err != nil {
-		return err
-	}
-	return node.MakeSourceStandalone(ctx, sources)
 }
 
 // notifyOperator logs command once, and lets ReadWaitingManifest find the cluster.
