@@ -13,6 +13,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [unreachable-floors](unreachable-floors.md): A read waits for a floor only while a quorum is reachable.
 - [settings-fence](settings-fence.md): The watermark is the lease of the settings.
 - [floors-under-lag](floors-under-lag.md): **Superseded** by [read-path-redesign](read-path-redesign.md). Bypasses and waits followed the floors of sessions.
+- [limits-lease](limits-lease.md): The limits that leave a cache, with a watch or an HTTP reply, have a lease.
 
 ## Caches
 
@@ -42,6 +43,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [outage-recovery](outage-recovery.md): **Superseded** by [read-path-redesign](read-path-redesign.md). The remedies for lag were delayed after an outage.
 - [bypass-forms](bypass-forms.md): **Superseded** by [gateways](gateways.md). Bypass streams carried values or hashes.
 - [regional-relay](regional-relay.md): **Superseded** by [gateways](gateways.md). One node relayed a region's bypass stream.
+- [region-crossings](region-crossings.md): Few streams cross a region's link, and a crossing that gains nothing backs off.
 
 ## Overload and routing
 
@@ -51,6 +53,8 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [reply-memory](reply-memory.md): Each value is reserved from one budget before it is copied.
 - [routing-by-state](routing-by-state.md): A node reports the share of reads that callers should move.
 - [client-routing](client-routing.md): The Go client's failover and hedges share one retry budget.
+- [recovery-load](recovery-load.md): Callers bound the load that recovery adds.
+- [bounded-handshakes](bounded-handshakes.md): Work and memory before authentication are bounded.
 
 ## Protocols and clients
 
@@ -85,6 +89,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [slow-leader](slow-leader.md): A leader hands over when its timers are much later than another member's.
 - [raft-log-storage](raft-log-storage.md): The Raft log is in segment files.
 - [snapshot-convergence](snapshot-convergence.md): A snapshot carries the later entries, so it can outlast the log.
+- [waiting-for-replicas](waiting-for-replicas.md): A rebooted majority asks half of the replicas before it serves.
 
 ## Storage, loads and backups
 
@@ -120,6 +125,8 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [postgres-partition-filters](postgres-partition-filters.md): A dropped row filter is detected by its index entry.
 - [postgres-table-owners](postgres-table-owners.md): Each table is read with its owner's privileges.
 - [postgres-month](postgres-month.md): A month of a storefront's events, and what each refused.
+- [postgres-inspection-rule](postgres-inspection-rule.md): Rows count only between two inspections of the same table.
+- [postgres-load-bounds](postgres-load-bounds.md): A load is bounded in locks and bytes, and a feed does not restart it.
 
 ## Operation
 
@@ -134,6 +141,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [read-telemetry](read-telemetry.md): Histograms count every key, with one lock for each batch.
 - [verify](verify.md): An outside process samples the source, and compares every cache with it.
 - [layered-layout](layered-layout.md): The packages form layers, and what the restructuring cost.
+- [revoked-issuers](revoked-issuers.md): A revocation also ends the credentials that the token adds before the source has heard of it.
 
 ## Processor time
 
