@@ -34,4 +34,5 @@ The owner's function returns only columns, so a statement cannot measure its row
 | Queue the transaction as a further backlog | Its patches could not tell the rows of earlier patches from later changes, since both have later versions. |
 | Apply every transaction as staged rows, up to the 192 MiB of a frame | Built first, and undone. It also ended a reload under a feed above the limit. But a model tester's two consecutive transactions, of 1.4 and 2.6 million rows, then refused 180 reads of another table, and took a replica from 0.26 to 2.8 GB. |
 | Do so only after several restarts | A bulk import in large transactions would still refuse other tables, which the limit exists to prevent. |
-| Compare only the new values with `max_transaction_size`, and their sum with a frame | Chosen (`applyLog`). A transaction that applies at once without a load does so during one. A recurring feed above the limit still restarts the load. |
+| Compare only the new values with `max_transaction_size`, and their sum with a frame | Built second. A model tester's small `DELETE` of wide rows then took a replica from 0.3 to 1.0 GB. |
+| Give the new and the replaced values that limit each | Chosen (`applyLog`). A recurring feed above the limit still restarts the load. |

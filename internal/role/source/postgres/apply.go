@@ -134,16 +134,17 @@ func (d *decoder) applyLog(index freshness.CommitIndex, log *changeLog, frameByt
 		leafBytes = log.addLeafEntries()
 	}
 	maxBytes := min(frameBytes, int(table.MaxTransactionSize))
-	maxNewBytes, maxStagedBytes := maxBytes, maxBytes
+	maxNewBytes, maxPreviousBytes := maxBytes, 0
 	if table.UsesBindingsRules {
-		// What a load adds to a transaction must not restart that load, which a recurring feed would do without end.
-		maxNewBytes, maxStagedBytes = min(frameBytes, maxBytes+leafBytes), frameBytes
+		// What a load adds to a transaction has its own limit. Otherwise a recurring feed would restart that load without end.
+		maxNewBytes, maxPreviousBytes = min(frameBytes, maxBytes+leafBytes), maxBytes+leafBytes
 	}
 	byteCount, err = log.resolveEntries(d.Store, index, maxNewBytes)
+	maxBytes = min(frameBytes, max(maxBytes, byteCount+maxPreviousBytes))
 	if err == nil && table.start.Earlier != nil {
-		byteCount, err = d.resolveEarlierLog(index, log, byteCount, min(maxStagedBytes, byteCount+maxBytes+leafBytes))
+		byteCount, err = d.resolveEarlierLog(index, log, byteCount, maxBytes)
 	} else if err == nil && table.start.IsStaging {
-		byteCount, err = log.addPreviousSizes(d.Store, byteCount, maxStagedBytes)
+		byteCount, err = log.addPreviousSizes(d.Store, byteCount, maxBytes)
 	}
 	if err == nil {
 		d.pending = memory.GrowByDoubling(d.pending, byteCount)

@@ -282,6 +282,22 @@ func TestLoadsStayWithinTheLockTable(t *testing.T) {
 	require.Zero(t, maxHolderCount.Load())
 }
 
+func TestPreviousValuesDuringLoadHaveTheirOwnLimit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable+"; ALTER TABLE prices ADD note text DEFAULT repeat('n', 1000); "+
+		"INSERT INTO prices SELECT generate_series(2, 40), 1", wholeRowMapping+", max_transaction_size: 16KiB")
+	read := f.addBreakpoint(chunkText)
+	c := f.startConnector("a").waitUntilFresh()
+	read.isArmed.Store(true)
+	f.server.Execute("ALTER TABLE prices ALTER cents TYPE bigint")
+	read.waitForHit()
+	f.server.Execute("UPDATE prices SET cents = 0 WHERE id <= 12")
+	require.Equal(t, 1, c.waitUntilFresh().countReloads())
+	f.server.Execute("DELETE FROM prices WHERE id > 12")
+	require.Equal(t, 2, c.waitUntilFresh().countReloads())
+	c.requireWholeRows()
+}
+
 func TestStalledHolderOfLockShareBlocksNoLoad(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, partitionedTable, plainMapping)
@@ -319,8 +335,7 @@ func TestStatementOfLoadIsBoundedInBytes(t *testing.T) {
 				})
 			}
 			f.startConnector("a").requireWholeRows()
-			require.Positive(t, maxRowCount.Load())
-			require.Less(t, 32000*maxRowCount.Load(), int64(statementBytes*3/2))
+			require.InDelta(t, statementBytes/32000, maxRowCount.Load(), 100)
 		})
 	}
 }

@@ -66,8 +66,13 @@ type statementSize struct {
 
 // computeNextSize takes the measurements of a statement that has succeeded. The timeout is twice the expected duration,
 // so that a slow disk, network or planner does not reduce the statements to single rows.
-func computeNextSize(slotCount, byteCount int, duration time.Duration) statementSize {
-	factor := min(slotCountFactor, statementBytes/float64(max(1, byteCount)))
+func computeNextSize(width, leafCount, byteCount int, duration time.Duration) statementSize {
+	slotCount, maxFactor := width*leafCount, slotCountFactor
+	if byteCount > 0 && slotCount >= initialSlotCount {
+		// The rows of many leaves are a sample that suffices for a whole page, and each statement plans all of them.
+		maxFactor = max(maxFactor, slotsPerPage/width)
+	}
+	factor := min(float64(maxFactor), statementBytes/float64(max(1, byteCount)))
 	expected := time.Duration(float64(duration) * max(1, factor))
 	return statementSize{slotCount: int(float64(slotCount) * factor), timeout: max(minStatementTimeout, 2*expected)}
 }
@@ -98,7 +103,7 @@ func (r *tableReader) readChunk(ctx context.Context, pages chunk, size *statemen
 		bounds := [][]string{{formatSlot(start), formatSlot(start + width)}}
 		switch err := r.readRows(ctx, catalog.Condition{Comparisons: pageRange, Operands: bounds}, visit); {
 		case err == nil:
-			start, next = start+width, computeNextSize(width*pages.leafCount, r.receivedBytes, r.queryDuration)
+			start, next = start+width, computeNextSize(width, pages.leafCount, r.receivedBytes, r.queryDuration)
 		case hasErrorCode(err, codeQueryCanceled) && width > 1:
 			next.slotCount = 1
 		default:

@@ -74,6 +74,8 @@ func TestBrieflyAttachedTableOutdatesItsParent(t *testing.T) {
 			}
 			f.server.Execute("ALTER TABLE prices ATTACH PARTITION two FOR VALUES IN (2); UPDATE one SET cents = 101",
 				"ALTER TABLE prices DETACH PARTITION two; UPDATE one SET cents = 102")
+			// This locks the parent as an attachment in progress does.
+			f.connect("BEGIN; ANALYZE prices")
 			if f.execute(holder, "SELECT pg_advisory_unlock(1)"); isOutage {
 				c = f.startConnector("a")
 			}

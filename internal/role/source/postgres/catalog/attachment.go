@@ -13,9 +13,12 @@ const attachmentCountsSQL = `SELECT id, visible_count,
 	LATERAL (SELECT count(*) AS visible_count FROM pg_inherits WHERE inhparent = parent_id AND start_count >= 0) AS visible`
 
 // lockedParentsSQL selects those of the tables $1 to which a transaction in progress may have attached a partition.
-const lockedParentsSQL = `SELECT relation FROM pg_locks WHERE relation = ANY ($1::oid[]) AND granted
+// Unlike ANALYZE, that has an exclusive lock on the partition.
+const lockedParentsSQL = `WITH locks AS (SELECT * FROM pg_locks WHERE locktype = 'relation' AND granted
 	AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-	AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')`
+	AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock'))
+	SELECT relation FROM locks WHERE relation = ANY ($1::oid[])
+	AND virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE mode = 'AccessExclusiveLock')`
 
 // AttachmentCount describes one partitioned table. Invisible counts the attachments that are deleted, rolled back or
 // not yet committed.
