@@ -42,6 +42,9 @@ func executeCluster(c *connection, arguments [][]byte) error {
 	case isKeyword(name, "MYID"):
 		c.addValue(computeNodeID(env.Self.Name))
 	case isKeyword(name, "SLOTS"):
+		if c.isRedisPy {
+			assignments = listMastersFirst(assignments)
+		}
 		c.addValue(describeSlots(assignments, c.isNodeRedis))
 	case isKeyword(name, "SHARDS"):
 		c.addValue(describeShards(assignments))
@@ -53,6 +56,25 @@ func executeCluster(c *connection, arguments [][]byte) error {
 		return newSubcommandError(arguments)
 	}
 	return nil
+}
+
+// listMastersFirst moves the first slot of each assignment to the front, without replicas. redis.asyncio keeps the
+// role with which a node is first listed, and fails every command once all nodes that it knows as masters are gone.
+func listMastersFirst(assignments []topology.Assignment) []topology.Assignment {
+	var firstSlots, otherSlots []topology.Assignment
+	for _, assignment := range assignments {
+		if len(assignment.Caches) == 1 {
+			firstSlots = append(firstSlots, assignment)
+			continue
+		}
+		first := topology.Assignment{Slots: assignment.Slots, Caches: assignment.Caches[:1]}
+		first.Slots.End = min(first.Slots.Start+1, first.Slots.End)
+		firstSlots = append(firstSlots, first)
+		if assignment.Slots.Start = first.Slots.End; assignment.Slots.Start < assignment.Slots.End {
+			otherSlots = append(otherSlots, assignment)
+		}
+	}
+	return append(firstSlots, otherSlots...)
 }
 
 // describeSlots, with aliasesReplicas, writes the port of a replica with a leading zero. With useReplicas,

@@ -68,7 +68,7 @@ type connection struct {
 	optionFloors service.PathFloors
 	// turnSequence is nextSequence as of the previous socket read.
 	nextSequence, turnSequence uint64
-	isNodeRedis                bool
+	isNodeRedis, isRedisPy     bool
 	hazards                    hazards
 	settings
 	authentication

@@ -149,6 +149,7 @@ func (c *connection) receiveCommands() error {
 func (c *connection) setLibrary(name string) {
 	name, _, _ = strings.Cut(name, "(")
 	c.isNodeRedis, c.refreshError = name == "node-redis", map[string]string{"rueidis": rueidisError, "go-redis": goRedisError}[name]
+	c.isRedisPy = name == "redis-py"
 	c.unannounced = nil
 	if c.refreshError != "" {
 		c.watchSlotMigration()

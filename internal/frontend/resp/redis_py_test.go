@@ -1,0 +1,15 @@
+package resp
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestSlotsListEachCacheAsMasterFirstForRedisPy(t *testing.T) {
+	runSimulated(t, func(t *testing.T, _ *fixture, c *client) {
+		first, second := fmt.Sprintf("[cache-0 3 %s []]", computeNodeID("cache-0")), fmt.Sprintf("[cache-1 3 %s []]", computeNodeID("cache-1"))
+		requireScript(t, c, fmt.Sprintf(`
+			CLIENT SETINFO LIB-NAME redis-py(django) => OK
+			CLUSTER SLOTS => [[0 0 %[1]s] [8192 8192 %[2]s] [1 8191 %[1]s %[2]s] [8193 16383 %[2]s %[1]s]]`, first, second))
+	})
+}
