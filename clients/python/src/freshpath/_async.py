@@ -11,7 +11,7 @@ import redis.asyncio
 from ._arguments import check_type, list_strings
 from ._async_connection import AsyncConnection
 from ._client import check_redis_client, decode_own_token
-from ._connection import Description, Stopwatch
+from ._connection import Stopwatch
 from ._cookies import CookieCodec
 from ._errors import StaleError
 from ._event_stream import HttpOptions
@@ -20,15 +20,6 @@ from ._results import Result, build_read_command, get_only_result
 from ._session_base import CookieHolder, SessionBase
 from ._tracing import check_tracer, describe_results, start_read_span
 from ._watch import State, iterate_on_loop
-
-
-async def load_description(connection: AsyncConnection, keys: Sequence[str] = ()) -> Description:
-    if (description := connection.find_description(keys)) is not None:
-        return description
-    async with connection.description_lock:
-        if (description := connection.find_description(keys)) is not None:
-            return description
-        return await connection.run_blocking(partial(connection.load_description, keys), is_cancelable=True)
 
 
 class AsyncSession(SessionBase):
@@ -66,7 +57,7 @@ class AsyncSession(SessionBase):
     ) -> list[Result | StaleError]:
         description = self._description
         if (paths := self._connection.find_paths(description, keys)) is None:
-            description = self._follow_description(await load_description(self._connection, keys))
+            description = self._follow_description(await self._connection.load_description_async(keys))
             paths = [description.get_table(key).path for key in keys]
         options, stopwatch = self._list_read_options(description, paths, budget_ms), Stopwatch()
         if self._connection.tracer is None:
@@ -89,14 +80,14 @@ class AsyncSession(SessionBase):
     ) -> int:
         """A cancellation waits for the outcome, so that the transaction cannot overwrite a later commit."""
         commit = partial(self._commit, sets, deletes, if_versions, request_id)
-        return await self._connection.run_blocking(commit, is_cancelable=False)
+        return await self._connection.run_blocking(commit)
 
     async def watch(
         self, *, keys: Sequence[str] = (), prefixes: Sequence[str] = (), budget_ms: int | None = None
     ) -> AsyncGenerator[State | StaleError, None]:
         """Wrap it in contextlib.aclosing to end the watch as soon as the loop is left."""
         keys, prefixes = list_strings("keys", keys), list_strings("prefixes", prefixes)
-        description = self._follow_description(await load_description(self._connection, keys + prefixes))
+        description = self._follow_description(await self._connection.load_description_async(keys + prefixes))
         async with aclosing(iterate_on_loop(self._create_watch(description, keys, prefixes, budget_ms))) as items:
             async for item in items:
                 yield item
@@ -125,11 +116,11 @@ class AsyncClient:
         return await self.resume_session(None)
 
     async def resume_session(self, token: str | None) -> AsyncSession:
-        description = await load_description(self._connection)
+        description = await self._connection.load_description_async()
         return AsyncSession(self._connection, description, decode_own_token(token, description))
 
     async def resume_cookies(
         self, cookies: Mapping[str, str], *, secrets: Sequence[str], name: str = "freshpath_session"
     ) -> AsyncCookieSession:
-        description = await load_description(self._connection)
+        description = await self._connection.load_description_async()
         return AsyncCookieSession(self._connection, description, CookieCodec(description, cookies, secrets, name))

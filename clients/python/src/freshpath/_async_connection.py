@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import threading
-from collections.abc import Callable, Coroutine, Iterator
+import time
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from concurrent import futures
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 import redis
@@ -12,10 +14,13 @@ import redis.asyncio
 
 from ._connection import (
     CALL_ERRORS,
+    DESCRIBE_HEDGE_SECONDS,
     REPLY_POLL_SECONDS,
     CommitSender,
     Connection,
+    Description,
     NotSentError,
+    create_describe_timeout_error,
     list_options,
     raise_translated,
     run_in_background,
@@ -23,19 +28,39 @@ from ._connection import (
 
 # Replaces the socket_timeout of the client, and exceeds the timeout of any commit.
 MAX_REPLY_SECONDS = 60.0
+# A later call starts its own refresh, so that a dead connection does not block all calls that follow.
+REFRESH_SHARING_SECONDS = 0.5
 
 Value = TypeVar("Value")
 
 
+@dataclass
+class Refresh:
+    """A task that fetches the description, and the number of calls that await it."""
+
+    task: asyncio.Task[Description]
+    started_at: float = field(default_factory=time.monotonic)
+    waiter_count: int = 0
+
+    def is_shareable(self) -> bool:
+        is_running = self.waiter_count > 0 and not self.task.done()
+        return is_running and time.monotonic() - self.started_at < REFRESH_SHARING_SECONDS
+
+
+def discard_task(task: asyncio.Task[Any]) -> None:
+    """Cancel task, and keep asyncio from logging its exception as never retrieved."""
+    task.cancel()
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+
+
 class AsyncConnection(Connection):
-    """Reads call call_async. The methods that block run in threads, and pass their commands to the event loop."""
+    """Reads run on the event loop. Commits run in threads, and pass their commands to it."""
 
     def __init__(self, redis_client: redis.asyncio.Redis | redis.asyncio.RedisCluster) -> None:
         super().__init__(redis_client)
         self._is_cluster = isinstance(redis_client, redis.asyncio.RedisCluster)
         self._loop: asyncio.AbstractEventLoop | None = None
-        # Lets one task refresh the description for all.
-        self.description_lock = asyncio.Lock()
+        self._refresh: Refresh | None = None
 
     async def call_async(self, *arguments: str | bytes | int, node: Any = None) -> Any:
         try:
@@ -43,8 +68,53 @@ class AsyncConnection(Connection):
         except CALL_ERRORS as error:
             raise_translated(error)
 
-    async def run_blocking(self, function: Callable[[], Value], is_cancelable: bool) -> Value:
-        """Unless is_cancelable, a cancellation takes effect only when function has ended."""
+    async def load_description_async(self, keys: Iterable[str] = ()) -> Description:
+        """Concurrent calls share a refresh and its error. The last of them to end cancels it."""
+        if (known := self.find_description(keys)) is not None:
+            return known
+        if (refresh := self._refresh) is None or not refresh.is_shareable():
+            refresh = self._refresh = Refresh(asyncio.create_task(self._refresh_description()))
+        refresh.waiter_count += 1
+        try:
+            return await asyncio.shield(refresh.task)
+        finally:
+            refresh.waiter_count -= 1
+            if refresh.waiter_count == 0:
+                discard_task(refresh.task)
+
+    async def _refresh_description(self) -> Description:
+        """Store the first reply. Each further cache is asked after a failure, or after DESCRIBE_HEDGE_SECONDS."""
+        if self._is_cluster and not self._redis.get_nodes():
+            try:
+                await self._redis.initialize()
+            except CALL_ERRORS as error:
+                raise_translated(error)
+        nodes, pending = self.list_nodes(), set[asyncio.Task[Any]]()
+        try:
+            while True:
+                if nodes:
+                    pending.add(asyncio.create_task(self.call_async("FDESCRIBE", node=nodes.pop())))
+                delay = DESCRIBE_HEDGE_SECONDS if nodes else None
+                replies, pending = await asyncio.wait(pending, timeout=delay, return_when=asyncio.FIRST_COMPLETED)
+                for reply in sorted(replies, key=lambda reply: reply.exception() is not None):
+                    if reply.exception() is None or not (nodes or pending):
+                        return self._store_description(reply.result())
+        finally:
+            for call in pending:
+                discard_task(call)
+
+    def load_description(self, keys: Iterable[str] = (), timeout_seconds: float | None = None) -> Description:
+        if (known := self.find_description(keys)) is not None:
+            return known
+        description = self._submit(self.load_description_async(keys))
+        try:
+            return description.result(timeout_seconds)
+        except TimeoutError:
+            description.cancel()
+            raise create_describe_timeout_error(timeout_seconds) from None
+
+    async def run_blocking(self, function: Callable[[], Value]) -> Value:
+        """A cancellation takes effect only when function has ended."""
         self._loop = asyncio.get_running_loop()
         result, cancellation = asyncio.wrap_future(run_in_background(function)), None
         # A result that nobody awaits any more is not logged as lost.
@@ -53,8 +123,6 @@ class AsyncConnection(Connection):
             try:
                 await asyncio.wait([result])
             except asyncio.CancelledError as error:
-                if is_cancelable:
-                    raise
                 cancellation = error
         if cancellation is not None:
             raise cancellation
@@ -64,17 +132,6 @@ class AsyncConnection(Connection):
         assert self._loop is not None
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
 
-    def list_nodes(self, failed_node: Any = None) -> list[Any]:
-        if self._is_cluster and not self._redis.get_nodes():
-            try:
-                self._submit(self._redis.initialize()).result()
-            except CALL_ERRORS as error:
-                raise_translated(error)
-        return super().list_nodes(failed_node)
-
-    def call_command(self, *arguments: str | bytes | int, node: Any = None) -> Any:
-        return self._submit(self.call_async(*arguments, node=node)).result()
-
     async def _acquire_connection(self, node: Any) -> Any:
         if node is None:
             return await self._redis.connection_pool.get_connection()
@@ -82,10 +139,21 @@ class AsyncConnection(Connection):
         try:
             await node.disconnect_if_needed(connection)
             await connection.connect()
-        except redis.RedisError:
+        except BaseException:
             node.release(connection)
             raise
         return connection
+
+    async def _acquire_commit_connection(self, node: Any, has_ended: threading.Event) -> Any:
+        """A paused cache accepts a connection and never answers its handshake."""
+        acquisition = asyncio.create_task(self._acquire_connection(node))
+        while not acquisition.done():
+            if has_ended.is_set():
+                acquisition.cancel()
+            await asyncio.wait([acquisition], timeout=REPLY_POLL_SECONDS)
+        if acquisition.cancelled():
+            raise redis.TimeoutError("the commit has ended before its connection was established")
+        return acquisition.result()
 
     async def _release_connection(self, node: Any, connection: Any, lacks_reply: bool) -> None:
         if lacks_reply:
@@ -98,7 +166,7 @@ class AsyncConnection(Connection):
     @contextlib.contextmanager
     def _open_commit_connection(self, node: Any, has_ended: threading.Event) -> Iterator[tuple[Any, CommitSender]]:
         try:
-            connection = self._submit(self._acquire_connection(node)).result()
+            connection = self._submit(self._acquire_commit_connection(node, has_ended)).result()
         except redis.RedisError as error:
             raise NotSentError(error) from error
         lacks_reply = False

@@ -130,6 +130,10 @@ def raise_translated(error: Exception) -> NoReturn:
     raise error
 
 
+def create_describe_timeout_error(timeout_seconds: float | None) -> redis.TimeoutError:
+    return redis.TimeoutError(f"no cache has answered FDESCRIBE within timeout={timeout_seconds:.1f}s")
+
+
 def list_options(node: Any) -> dict[str, Any]:
     """Return the options of execute_command."""
     return {NEVER_DECODE: True} if node is None else {NEVER_DECODE: True, "target_nodes": node}
@@ -248,7 +252,7 @@ class Connection:
                 pending.add(run_in_background(partial(self.call_command, "FDESCRIBE", node=nodes.pop())))
             remaining = None if timeout_seconds is None else timeout_seconds - stopwatch.measure_seconds()
             if remaining is not None and remaining <= 0:
-                raise redis.TimeoutError(f"no cache has answered FDESCRIBE within timeout={timeout_seconds:.1f}s")
+                raise create_describe_timeout_error(timeout_seconds)
             delay = min(DESCRIBE_HEDGE_SECONDS, remaining or math.inf) if nodes else remaining
             replies, pending = futures.wait(pending, delay, futures.FIRST_COMPLETED)
             for reply in sorted(replies, key=lambda reply: reply.exception() is not None):
@@ -284,7 +288,10 @@ class Connection:
         """Return a recent description, and a newer one if that lacks a table of keys."""
         if (known := self.find_description(keys)) is not None:
             return known
-        reply = json.loads(self._fetch_description(timeout_seconds))
+        return self._store_description(self._fetch_description(timeout_seconds))
+
+    def _store_description(self, encoded_reply: bytes) -> Description:
+        reply = json.loads(encoded_reply)
         if not reply["cluster_id"]:
             raise redis.BusyLoadingError("the cache has not joined its cluster yet")
         tables = {name: Table(name, table["path"], table["affected_paths"]) for name, table in reply["tables"].items()}
