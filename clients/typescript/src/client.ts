@@ -1,6 +1,6 @@
 import type { Cluster, Redis } from "ioredis";
 
-import { Connection } from "./connection.js";
+import { callTimeoutMs, Connection, createDescribeTimeoutError, type Description } from "./connection.js";
 import { CookieCodec, type CookieOptions } from "./cookies.js";
 import { checkHttpOptions, type HttpOptions } from "./event-stream.js";
 import { checkClusterId, CookieSession, Session } from "./session.js";
@@ -20,7 +20,7 @@ export class Client {
 
   /** Returns a session that has seen nothing. */
   async createSession(): Promise<Session> {
-    const description = await this.#connection.loadDescription();
+    const description = await this.#loadDescription();
     return new Session(this.#connection, description, { clusterId: description.cluster_id, floors: new Map() });
   }
 
@@ -28,7 +28,7 @@ export class Client {
   async resumeSession(token: string | undefined): Promise<Session> {
     if (!token) return this.createSession();
     const state = decodeToken(token);
-    const description = await this.#connection.loadDescription();
+    const description = await this.#loadDescription();
     checkClusterId(state, description);
     return new Session(this.#connection, description, state);
   }
@@ -38,7 +38,13 @@ export class Client {
    * An altered cookie, or one of another cluster, is ignored.
    */
   async resumeCookies(cookies: Readonly<Record<string, string | undefined>>, options: CookieOptions): Promise<CookieSession> {
-    const description = await this.#connection.loadDescription();
+    const description = await this.#loadDescription();
     return new CookieSession(this.#connection, description, new CookieCodec(description, cookies, options));
+  }
+
+  async #loadDescription(): Promise<Description> {
+    const description = await this.#connection.loadDescription([], callTimeoutMs);
+    if (!description) throw createDescribeTimeoutError(callTimeoutMs);
+    return description;
   }
 }

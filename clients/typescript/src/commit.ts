@@ -115,8 +115,8 @@ export class Commit {
   }
 
   /** Waits for pending until the commit's timeout. */
-  async waitForDescription(pending: Promise<Description>): Promise<Description> {
-    const description = await waitWithTimeout(pending, this.#measureRemainingMs()).catch((error: unknown) => {
+  async waitForDescription(loadDescription: (timeoutMs: number) => Promise<Description | undefined>): Promise<Description> {
+    const description = await loadDescription(this.#measureRemainingMs()).catch((error: unknown) => {
       // An earlier call can have sent the caller's ID.
       throw error instanceof FreshpathError ? error : this.#describeUnknownOutcome(error);
     });

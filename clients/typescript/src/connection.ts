@@ -1,9 +1,11 @@
 import { Command, type Cluster, type Redis } from "ioredis";
 
-import { FreshpathError, InvalidError, UnauthorizedError } from "./errors.js";
+import { FreshpathError, InvalidError, StaleError, UnauthorizedError } from "./errors.js";
 import type { HttpOptions } from "./event-stream.js";
 import type { Tracer } from "./tracing.js";
 
+// The deadline of a read or of a new session. It is long enough to leave reconnections to ioredis.
+export const callTimeoutMs = 30_000;
 const refreshIntervalMs = 2000;
 // Limits the refreshes that keys of unknown tables cause.
 const minRefreshIntervalMs = 100;
@@ -35,6 +37,10 @@ export interface Description {
 export function translateError(error: Error): Error {
   const errorClass = errorClasses.get(error instanceof Error ? error.message.split(" ", 1)[0] : "");
   return errorClass ? new errorClass(error.message, { cause: error }) : error;
+}
+
+export function createDescribeTimeoutError(timeoutMs: number): StaleError {
+  return new StaleError(`no cache has answered FDESCRIBE within timeoutMs=${timeoutMs}`, "deadline_exceeded");
 }
 
 function throwTranslatedError(error: Error): never {
@@ -99,6 +105,25 @@ export function waitWithTimeout<Value>(
   });
 }
 
+/** As waitWithTimeout, and rejects with the reason of signal once that is aborted. */
+async function waitUnlessAborted<Value>(
+  promise: Promise<Value>,
+  timeoutMs: number,
+  signal?: AbortSignal,
+): Promise<Value | undefined> {
+  let onAbort = (): void => undefined;
+  const aborted = new Promise<undefined>((resolve) => (onAbort = () => resolve(undefined)));
+  if (signal?.aborted) onAbort();
+  signal?.addEventListener("abort", onAbort);
+  try {
+    const value = await waitWithTimeout(Promise.race([promise, aborted]), timeoutMs);
+    signal?.throwIfAborted();
+    return value;
+  } finally {
+    signal?.removeEventListener("abort", onAbort);
+  }
+}
+
 /** A read with the slot of its first key. A Cluster does not know the command, and would pick a random cache. */
 class ReadCommand extends Command {
   constructor(
@@ -123,10 +148,18 @@ export interface ClockSample {
   time?: { clockId: string; milliseconds: number; receivedAt: number };
 }
 
+/** A fetch of the description, and the number of calls that await it. */
+interface Refresh {
+  description: Promise<Description>;
+  controller: AbortController;
+  startedAt: number;
+  waiterCount: number;
+}
+
 /** An ioredis client with the cluster's description. */
 export class Connection {
   #known?: { description: Description; tables: Map<string, Table>; fetchedAt: number };
-  #refresh?: Promise<Description>;
+  #refresh?: Refresh;
   commitSample?: ClockSample;
   commitBytesInFlight = 0;
 
@@ -172,18 +205,40 @@ export class Connection {
     return this.#known?.description.tables ?? {};
   }
 
-  /** Returns a recent description, and a newer one if that lacks a table of keys. */
-  async loadDescription(keys: readonly string[] = []): Promise<Description> {
+  /**
+   * Returns a recent description, and a newer one if that lacks a table of keys, or undefined after timeoutMs.
+   * Concurrent calls share a refresh and its error. The last of them to end aborts it.
+   */
+  async loadDescription(keys: readonly string[], timeoutMs: number, signal?: AbortSignal): Promise<Description | undefined> {
     if (this.#known) {
       const { description, fetchedAt } = this.#known;
       const hasTables = keys.every((key) => findTable(description, key));
       if (performance.now() - fetchedAt < (hasTables ? refreshIntervalMs : minRefreshIntervalMs)) return description;
     }
-    return (this.#refresh ??= this.#fetchDescription().finally(() => (this.#refresh = undefined)));
+    // A pending promise retains every call that has awaited it, so a long outage needs new refreshes.
+    if (!this.#refresh || performance.now() - this.#refresh.startedAt >= callTimeoutMs) this.#refresh = this.#startRefresh();
+    const refresh = this.#refresh;
+    refresh.waiterCount++;
+    try {
+      return await waitUnlessAborted(refresh.description, timeoutMs, signal);
+    } finally {
+      if (--refresh.waiterCount === 0) this.#endRefresh(refresh.controller);
+    }
+  }
+
+  #startRefresh(): Refresh {
+    const controller = new AbortController();
+    const description = this.#fetchDescription(controller.signal).finally(() => this.#endRefresh(controller));
+    return { description, controller, startedAt: performance.now(), waiterCount: 0 };
+  }
+
+  #endRefresh(controller: AbortController): void {
+    controller.abort();
+    if (this.#refresh?.controller === controller) this.#refresh = undefined;
   }
 
   /** Returns the first reply to FDESCRIBE, or throws once as many calls have failed as there are caches. */
-  async #askCaches(): Promise<unknown> {
+  async #askCaches(signal: AbortSignal): Promise<unknown> {
     const nodes = this.listNodes();
     const pending = new Set<Promise<PromiseSettledResult<unknown>>>();
     for (let callCount = 0, failureCount = 0; ; ) {
@@ -192,14 +247,14 @@ export class Connection {
         return result;
       });
       pending.add(call);
-      const result = await waitWithTimeout(Promise.race(pending), callCount < nodes.length ? describeHedgeMs : describeRepeatMs);
+      const result = await waitUnlessAborted(Promise.race(pending), callCount < nodes.length ? describeHedgeMs : describeRepeatMs, signal);
       if (result?.status === "fulfilled") return result.value;
       if (result && ++failureCount >= nodes.length) throw result.reason;
     }
   }
 
-  async #fetchDescription(): Promise<Description> {
-    const description = JSON.parse(String(await this.#askCaches())) as Description;
+  async #fetchDescription(signal: AbortSignal): Promise<Description> {
+    const description = JSON.parse(String(await this.#askCaches(signal))) as Description;
     if (description.cluster_id === "") throw new FreshpathError("the cache has not joined its cluster yet");
     this.#known = { description, tables: new Map(Object.entries(description.tables)), fetchedAt: performance.now() };
     return description;

@@ -1,8 +1,11 @@
 import { Commit } from "./commit.js";
-import { checkText, getTable, getTableName, startStopwatch, translateError, waitWithTimeout } from "./connection.js";
+import {
+  callTimeoutMs, checkText, createDescribeTimeoutError, getTable, getTableName, startStopwatch, translateError, waitWithTimeout,
+} from "./connection.js";
 import type { Connection, Description, Table } from "./connection.js";
 import type { CookieCodec } from "./cookies.js";
 import { ConflictError, ForeignSessionError, InvalidError, StaleError } from "./errors.js";
+import { replyTimeoutMs } from "./event-stream.js";
 import { allPaths, followDescription, pathWritePrefix, raiseFloor, writeFloorPrefix } from "./floors.js";
 import { exportIndex, findHighestIndex, indexLimit, parseIndex, type CommitIndex } from "./indexes.js";
 import { decodePage, type Page } from "./pages.js";
@@ -10,9 +13,6 @@ import { checkAge, findLabels, listShedResults, readAsOf, type ReadReply, type R
 import { encodeToken, type SessionState } from "./token.js";
 import { traceRead } from "./tracing.js";
 import { Watch, type State } from "./watch.js";
-
-// Ends a read that ioredis has lost. It is long enough to leave reconnections to ioredis.
-const readTimeoutMs = 30_000;
 
 export interface ReadOptions {
   /** Tightens the budget of the keys' paths. */
@@ -134,8 +134,12 @@ export class Session {
     if (!http) {
       throw new InvalidError('a watch needs the option http of the Client, such as { urls: ["http://HOST:7002"] }');
     }
-    const description = await this.#loadDescription([...keys, ...prefixes]);
-    const paths = new Set([...keys, ...prefixes].map((target) => getTable(description, target).path));
+    const targets = [...keys, ...prefixes];
+    let loaded = await this.#loadDescription(targets, replyTimeoutMs, signal);
+    if (!loaded) yield createDescribeTimeoutError(replyTimeoutMs);
+    while (!loaded) loaded = await this.#loadDescription(targets, callTimeoutMs, signal);
+    const description = loaded;
+    const paths = new Set(targets.map((target) => getTable(description, target).path));
     const query = new URLSearchParams(budgetMs === undefined ? {} : { budget_ms: String(budgetMs) });
     keys.forEach((key) => query.append("key", key));
     prefixes.forEach((prefix) => query.append("prefix", prefix));
@@ -160,8 +164,12 @@ export class Session {
   ): Promise<(Result | StaleError)[]> {
     let description = this.description;
     let tables = this.connection.findTables(description, keys);
+    let timeoutMs = callTimeoutMs;
     if (!tables) {
-      description = await this.#loadDescription(keys);
+      const deadline = performance.now() + callTimeoutMs;
+      const loaded = await this.#loadDescription(keys, callTimeoutMs);
+      if (!loaded) return keys.map(() => createDescribeTimeoutError(callTimeoutMs));
+      [description, timeoutMs] = [loaded, deadline - performance.now()];
       tables = keys.map((key) => getTable(description, key));
     }
     commandArguments.push("PACKED");
@@ -170,20 +178,20 @@ export class Session {
     const measureMs = startStopwatch();
     const { tracer } = this.connection;
     if (!tracer) {
-      const reply = await this.#sendRead(name, keys[0], commandArguments);
+      const reply = await this.#sendRead(name, keys[0], commandArguments, timeoutMs);
       return this.#finishRead(description, keys, tables, paths, reply, measureMs);
     }
     const checkAges = await traceRead(tracer, name, paths, keys.length, async () => {
-      const reply = await this.#sendRead(name, keys[0], commandArguments);
+      const reply = await this.#sendRead(name, keys[0], commandArguments, timeoutMs);
       return () => this.#finishRead(description, keys, tables, paths, reply, measureMs);
     });
     return checkAges();
   }
 
-  /** Resolves to undefined after readTimeoutMs. */
-  #sendRead(name: string, firstKey: string, commandArguments: string[]): Promise<ReadReply | undefined> {
+  /** Resolves to undefined after timeoutMs. */
+  #sendRead(name: string, firstKey: string, commandArguments: string[], timeoutMs: number): Promise<ReadReply | undefined> {
     const call = this.connection.callRead(name, firstKey, commandArguments) as Promise<ReadReply>;
-    return waitWithTimeout(call, readTimeoutMs, translateError);
+    return waitWithTimeout(call, timeoutMs, translateError);
   }
 
   /** Raises the floors, and makes the last check of the ages. It can be repeated. */
@@ -197,7 +205,7 @@ export class Session {
   ): (Result | StaleError)[] {
     if (!reply) {
       return keys.map((key) =>
-        new StaleError(`key=${JSON.stringify(key)}: no reply within timeoutMs=${readTimeoutMs}`, "deadline_exceeded"));
+        new StaleError(`key=${JSON.stringify(key)}: no reply within timeoutMs=${callTimeoutMs}`, "deadline_exceeded"));
     }
     const labels = findLabels(keys, reply);
     if (!labels) return listShedResults(keys, reply);
@@ -234,7 +242,7 @@ export class Session {
     const [writtenKeys, guardedKeys] = [[...Object.keys(sets), ...deletes], Object.keys(ifVersions)];
     const commit = new Commit(this.connection, requestId);
     return commit.guardOutcome(async () => {
-      const description = await commit.waitForDescription(this.#loadDescription([...writtenKeys, ...guardedKeys]));
+      const description = await commit.waitForDescription((timeoutMs) => this.#loadDescription([...writtenKeys, ...guardedKeys], timeoutMs));
       const listPaths = (keys: string[]): string[] =>
         keys.flatMap((key) => [...getTable(description, key).affected_paths, writeFloorPrefix + getTableName(key)]);
       const [writtenPaths, guardedPaths] = [listPaths(writtenKeys), listPaths(guardedKeys)];
@@ -281,8 +289,10 @@ export class Session {
     return paths;
   }
 
-  async #loadDescription(keys: readonly string[]): Promise<Description> {
-    const description = await this.connection.loadDescription(keys);
+  /** Resolves to undefined after timeoutMs. */
+  async #loadDescription(keys: readonly string[], timeoutMs: number, signal?: AbortSignal): Promise<Description | undefined> {
+    const description = await this.connection.loadDescription(keys, timeoutMs, signal);
+    if (!description) return undefined;
     checkClusterId(this.state, description);
     followDescription(this.state.floors, (this.description = description));
     return description;
