@@ -2,24 +2,23 @@
 
 import asyncio
 import hashlib
-import http.client
-import io
 import json
 import ssl
 from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field
+from http import HTTPStatus
 from typing import Any
 from urllib.parse import urlsplit
 
 from ._arguments import list_strings
-from ._connection import Stopwatch
 from ._errors import ForeignSessionError, FreshpathError, InvalidError, RefusalCode, StaleError, UnauthorizedError
+from ._http import HttpRequest, ReplyHead
 from ._watermarks import ClockReading
 
 # A cache answers every request within 3 s.
 REPLY_TIMEOUT_SECONDS = 3.5
-READ_BYTES = 64 << 10
+MAX_ERROR_BYTES = 64 << 10
 
 
 @dataclass(frozen=True)
@@ -58,43 +57,44 @@ def check_cluster_hash(url: str, cluster_hash: str | None, cluster_id: str) -> N
         raise ForeignSessionError(f"url={url} belongs to another cluster than cluster_id={cluster_id!r}")
 
 
+async def read_failure(url: str, head: ReplyHead, request: HttpRequest) -> FreshpathError:
+    """Return the error of a cache, or a StaleError for any other reply, such as the error page of a proxy."""
+    if head.headers.get_content_type() == "application/json":
+        body = b""
+        while len(body) < MAX_ERROR_BYTES and (received := await request.read_body()):
+            body += received
+        with suppress(ValueError):
+            match json.loads(body):
+                case {"code": str(), "error": str()} as fields:
+                    return convert_failure(fields)
+    return StaleError(f"url={url} is no cache with watches: status={head.status} {head.reason}")
+
+
 @asynccontextmanager
 async def send_request(
     options: HttpOptions, url: str, target: str, cluster_id: str
-) -> AsyncIterator[tuple[ClockReading, asyncio.StreamReader]]:
-    """Yield the cache's clock and the body of a successful reply. HTTP/1.0 makes that body need no decoding."""
-    parsed = urlsplit(url)
-    is_secure = parsed.scheme == "https"
-    context = (options.ssl_context or True) if is_secure else None
-    async with asyncio.timeout(REPLY_TIMEOUT_SECONDS):
-        port = parsed.port or (http.client.HTTPS_PORT if is_secure else http.client.HTTP_PORT)
-        reader, writer = await asyncio.open_connection(parsed.hostname, port, ssl=context)
-    try:
-        authorization = f"Authorization: Bearer {options.token}\r\n" if options.token else ""
-        since_request = Stopwatch()
-        request = f"GET {parsed.path.rstrip('/')}{target} HTTP/1.0\r\nHost: {parsed.netloc}\r\n{authorization}\r\n"
-        writer.write(request.encode())
-        async with asyncio.timeout(REPLY_TIMEOUT_SECONDS):
-            status_line, _, lines = (await reader.readuntil(b"\r\n\r\n")).partition(b"\r\n")
-            headers = http.client.parse_headers(io.BytesIO(lines))
-            if headers.get_content_type() == "application/json":
-                raise convert_failure(json.loads(await reader.readexactly(int(headers["Content-Length"]))))
-        if "Freshpath-Clock-Id" not in headers:
-            raise StaleError(f"url={url} is no cache with watches: {status_line.decode(errors='replace')}")
-        check_cluster_hash(url, headers["Freshpath-Cluster-Hash"], cluster_id)
-        yield ClockReading(headers["Freshpath-Clock-Id"], int(headers["Freshpath-Clock-Ms"]), since_request), reader
-    finally:
-        writer.transport.abort()
+) -> AsyncIterator[tuple[ClockReading, HttpRequest]]:
+    """Yield the cache's clock and the request, whose reply is successful."""
+    headers = {"Authorization": f"Bearer {options.token}".encode()} if options.token else {}
+    with closing(HttpRequest(url, target, headers, options.ssl_context, REPLY_TIMEOUT_SECONDS)) as request:
+        # The connection and the reply take up to REPLY_TIMEOUT_SECONDS each.
+        async with asyncio.timeout(2 * REPLY_TIMEOUT_SECONDS):
+            head = await request.read_head()
+            if head.status >= HTTPStatus.MULTIPLE_CHOICES or "Freshpath-Clock-Id" not in head.headers:
+                raise await read_failure(url, head, request)
+        check_cluster_hash(url, head.headers["Freshpath-Cluster-Hash"], cluster_id)
+        clock_id, clock_ms = head.headers["Freshpath-Clock-Id"], int(head.headers["Freshpath-Clock-Ms"])
+        yield ClockReading(clock_id, clock_ms, head.since_request), request
 
 
 class EventReader:
-    def __init__(self, reader: asyncio.StreamReader) -> None:
-        self._reader, self._unparsed = reader, bytearray()
+    def __init__(self, request: HttpRequest) -> None:
+        self._request, self._unparsed = request, bytearray()
 
     async def read_events(self, timeout_seconds: float) -> list[tuple[str, dict[str, Any]]]:
         """Return the name and the data of each event that the next bytes complete."""
         async with asyncio.timeout(timeout_seconds):
-            received = await self._reader.read(READ_BYTES)
+            received = await self._request.read_body()
         if not received:
             raise ConnectionError("the cache has closed the stream")
         self._unparsed += received

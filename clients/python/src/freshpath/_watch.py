@@ -9,11 +9,13 @@ import threading
 import time
 from collections.abc import AsyncGenerator, Callable, Generator, Mapping
 from dataclasses import dataclass, replace
+from http.client import HTTPException
 from typing import Any
 from urllib.parse import urlencode
 
 from ._errors import FreshpathError, RefusalCode, StaleError
 from ._event_stream import REPLY_TIMEOUT_SECONDS, EventReader, HttpOptions, convert_failure, send_request
+from ._http import HttpRequest
 from ._pages import Row
 from ._watermarks import ClockReading, Watermark, date_watermark
 
@@ -26,7 +28,7 @@ MIN_STALE_SECONDS, MAX_STALE_SECONDS = 1.0, 30.0
 PROBE_BUDGET_COUNT, MAX_PROBE_INTERVAL_SECONDS = 10, 10.0
 # The delay of a stream's request adds to every age until the first probe, which is immediate after a slower reply.
 SLOW_REPLY_SECONDS = 0.1
-RETRIED_ERRORS = (OSError, EOFError, ValueError, StaleError, asyncio.LimitOverrunError)
+RETRIED_ERRORS = (OSError, HTTPException, ValueError, StaleError)
 
 
 @dataclass(frozen=True)
@@ -101,9 +103,9 @@ class Watch:
         finally:
             self._has_news.set()
 
-    async def _follow_stream(self, url: str, stream: ClockReading, body: asyncio.StreamReader) -> None:
+    async def _follow_stream(self, url: str, stream: ClockReading, request: HttpRequest) -> None:
         """Return if the stream has not been fresh for too long."""
-        reader, pending, timeout_seconds, stale_since = EventReader(body), Changes(), REPLY_TIMEOUT_SECONDS, None
+        reader, pending, timeout_seconds, stale_since = EventReader(request), Changes(), REPLY_TIMEOUT_SECONDS, None
         pending.replaces_all, probes = True, list[ClockReading]()
         prober = asyncio.create_task(self._probe_clock(url, stream, probes))
         try:
