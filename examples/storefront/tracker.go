@@ -36,6 +36,8 @@ func (v *visit) trackOrder() error {
 	defer cancel()
 	v.response.Header().Set("Content-Type", "text/event-stream")
 	v.response.Header().Set("Cache-Control", "no-store")
+	// nginx buffers a response without this header.
+	v.response.Header().Set("X-Accel-Buffering", "no")
 	for state, err := range v.session.Watch(ctx, []freshpath.Target{freshpath.Key(o.formatKey())}) {
 		if errors.Is(err, freshpath.ErrStale) {
 			continue
