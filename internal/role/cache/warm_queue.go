@@ -22,8 +22,6 @@ const (
 	// releaseCount reads leave the queue for each check of the limit. While that holds, they are releaseInterval apart.
 	releaseCount    = 16
 	releaseInterval = time.Millisecond
-	// The limit outlasts a warm-up for up to maxDrainDuration, because a whole queue of fills would saturate the replicas.
-	maxDrainDuration = 2 * lookup.MaxDuration
 )
 
 // postponedRead is an element of a warmQueue. It outlives its read, which is pooled.
@@ -142,22 +140,19 @@ func (d *dataset) takeDueReads(now clock.Time) (due []*tableRead) {
 	return due
 }
 
-// limitFills runs the warmQueue until ctx has ended and the queue is empty. After maxDrainDuration, or at the end of
-// the dataset, it resumes the remaining reads at once.
+// limitFills runs the warmQueue until ctx has ended and the queue is empty, because a whole queue of fills would
+// saturate the replicas. At the deadline of ctx, or at the end of the dataset, it resumes the remaining reads at once.
 func (d *dataset) limitFills(ctx context.Context) {
 	queue, admission := &d.warmQueue, &d.cache.env.Admission
 	defer admission.SetWarming(false, 0)
 	d.store.Lock()
 	*queue = warmQueue{readsByPrefix: map[string][]*postponedRead{}}
 	d.store.Unlock()
-	var runningAt clock.Time
+	deadline, _ := ctx.Deadline()
 	for isOpen := true; isOpen; {
 		d.store.Lock()
-		now, isRunning := d.cache.env.Clock.Now(), ctx.Err() == nil
-		if isRunning {
-			runningAt = now
-		}
-		isOpen = isRunning || len(queue.reads) > 0 && now.Sub(runningAt) < maxDrainDuration && d.ctx.Err() == nil
+		now := d.cache.env.Clock.Now()
+		isOpen = ctx.Err() == nil || len(queue.reads) > 0 && time.Now().Before(deadline) && d.ctx.Err() == nil
 		queue.isOpen = isOpen
 		due := d.takeDueReads(now)
 		admission.SetWarming(true, queue.measureDelay(now))
