@@ -18,10 +18,11 @@ A model-labelled test measured these patches 25 to 30 s after a spike, at 50% lo
 | Those three | 100% | 97% |
 | A throttle of first attempts alone | 88% | 0% |
 
-`RetryBudget` keeps its limits of the rate, and adds a debt. It differs from those ten tokens in three ways.
+`RetryBudget` keeps its limits of the rate, and adds a debt. It differs from those ten tokens in four ways.
 
 - **A prompt reply refunds its attempt.** It shows that the attempt joined no queue, so a small client can still leave a slow or stale cache with every read.
 - **The allowance follows the open requests,** so a busy client can move all that it has on a paused cache. The debt is a share of it. A debt in attempts, cut to a varying limit, would be forgiven at each fall of that limit.
+- **It ends after 4 s of timely replies.** A model-labelled test paused all caches for 4 s, and lost the region 10 s later. A client with two reads a second still had its debt, and 10 to 24% of its reads timed out beside a healthy region.
 - **One attempt is free after 4 s without any.** Without that, `TestSilentReplicasBoundEveryRead` failed: no reply paid the debt, so no hedge found the replica that had recovered.
 
 | allowance | model with three of four caches starved: p99 | runs without a refusal | fresh reads in the 5 s of one slow host, and in the next 5 s |

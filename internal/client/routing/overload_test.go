@@ -129,3 +129,23 @@ func TestHandshakeBehindLongQueueIsNotDiscarded(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestDebtEndsAfterTimelyReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		first.delay.Store(int64(700 * time.Millisecond))
+		second.delay.Store(int64(700 * time.Millisecond))
+		for range 20 {
+			readKey(0)
+		}
+		first.delay.Store(0)
+		second.delay.Store(0)
+		for range 10 {
+			readKey(0)
+			time.Sleep(500 * time.Millisecond)
+		}
+		first.delay.Store(int64(time.Minute))
+		_, latency := readKey(0)
+		require.Less(t, latency, 10*hedgeDelay)
+	})
+}

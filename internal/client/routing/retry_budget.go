@@ -18,6 +18,9 @@ const (
 	// After debtProbeInterval without an attempt, one may exceed the limit of the debt. Without replies nothing else
 	// would find a peer that has recovered.
 	debtProbeInterval = 4 * time.Second
+	// The debt ends after that interval with minTimelyReplyCount replies and no overdue request. An infrequent caller
+	// would otherwise need minutes to pay for a pause, and could not leave a region that fails meanwhile.
+	minTimelyReplyCount = 4
 )
 
 // attemptLimit allows minCount attempts, plus one for every requestsPerAttempt requests, up to a RetryBudget.debt of
@@ -36,7 +39,7 @@ var (
 )
 
 // RetryBudget bounds the hedges, retries and failovers of reads and commits together. Besides their rate it bounds
-// their debt, which time never reduces, because no node reports a queue in the network. So however few requests a
+// their debt, which time alone never reduces, because no node reports a queue in the network. So however few requests a
 // caller sends, its further attempts that are late or lost stay within a tenth of the requests that get a reply.
 type RetryBudget struct {
 	requestCount, admittedCount atomic.Int64
@@ -49,9 +52,9 @@ type RetryBudget struct {
 	expiredCount, retryCount int64
 	// debt is the used share of an allowance: maxLocalAttempts for each open request and for minHedgeCount others, so
 	// that all can leave a region that stops. It includes the payments of creditedCount replies.
-	debt          float64
-	creditedCount int64
-	admittedAt    time.Time
+	debt                   float64
+	creditedCount          int64
+	admittedAt, creditedAt time.Time
 }
 
 // RecordRequest counts a first attempt. RecordEnd must follow.
@@ -119,7 +122,11 @@ func (b *RetryBudget) countOpenRequests() int64 {
 
 // creditReplies brings debt up to date, and returns what an attempt adds to it. The caller holds the mutex.
 func (b *RetryBudget) creditReplies() (attemptCost float64) {
-	repliedCount := b.repliedCount.Load()
+	repliedCount, now := b.repliedCount.Load(), time.Now()
+	if repliedCount-b.creditedCount >= minTimelyReplyCount && now.Sub(b.creditedAt) >= debtProbeInterval {
+		b.debt = 0
+	}
+	b.creditedAt = now
 	attemptCost = 1 / float64(maxLocalAttempts*(minHedgeCount+b.countOpenRequests()))
 	b.debt, b.creditedCount = max(0, b.debt-float64(repliedCount-b.creditedCount)*attemptCost/requestsPerRetry), repliedCount
 	return attemptCost
