@@ -28,6 +28,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [range-reads](range-reads.md): A page is the value of its prefix, so it takes the ordinary read path.
 - [watches](watches.md): A watch is a subscription and a read.
 - [warm-starts](warm-starts.md): A cache warms up from saved key names, and from partitions on its disk.
+- [cold-regions](cold-regions.md): What slows a cold region on saturated replicas, and the variants of the warm-up's queue.
 - [delegation](delegation.md): A lagging cache passes reads to a current one.
 - [fill-leases](fill-leases.md): **Superseded** by [read-path-redesign](read-path-redesign.md). Leases guarded fills against concurrent writes.
 - [event-loop](event-loop.md): **Superseded** by [short-read-path](short-read-path.md). The first event loops were built and removed.
