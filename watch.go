@@ -58,6 +58,9 @@ type State struct {
 // When the last State passes its budget by this process's clock, Watch yields a Degraded one if the policy allows, and
 // otherwise an error that matches ErrStale. It then goes on, and yields a State as soon as it can. Any other error is
 // the last item: ErrInvalid, ErrUnauthorized, ErrUnavailable after Client.Close, or that of ctx.
+//
+// A TTL is at most 5 s, because the budget can change. If the caller has been busy for most of that, Watch first waits
+// for a later State, for at most 1 s plus Options.ReadTimeout.
 func (s *Session) Watch(ctx context.Context, targets []Target, options ...ReadOption) iter.Seq2[State, error] {
 	return func(yield func(State, error) bool) {
 		w := &sessionWatch{session: s, yield: yield, rows: map[string]Row{}, pending: map[string]Change{}}
@@ -246,8 +249,21 @@ func (w *sessionWatch) yieldState() bool {
 	}
 	changes := w.changes
 	w.changes = nil
-	return w.yield(State{
+	shouldContinue := w.yield(State{
 		Rows: w.rows, Changes: changes, AsOf: uint64(w.watermark.AsOf), Age: age, TTL: limits.ComputeTTL(status, age),
 		MeasuredAt: measuredAt, Degraded: status == freshness.StatusDegraded,
 	}, nil)
+	// A lower budget is not that of a lease.
+	if status == freshness.StatusFresh && limits.Budget >= freshness.LimitsLease {
+		w.allowRenewal(limits.Budget-age, w.session.client.clock.Now().Sub(now))
+	}
+	return shouldContinue
+}
+
+// allowRenewal delays the report of an expiry until a poll can have renewed the lease, because none is sent while the
+// caller is busy. The delay is at most busyDuration, and changes no label.
+func (w *sessionWatch) allowRenewal(ttl, busyDuration time.Duration) {
+	if timeout := min(busyDuration, rowwatch.MaxInterval+w.session.client.options.ReadTimeout); timeout > ttl-busyDuration {
+		w.expiry.Reset(timeout)
+	}
 }

@@ -26,17 +26,19 @@ import (
 // constantWatcher has watches of one row, with a value that never changes.
 type constantWatcher struct {
 	fakeCache
-	value []byte
+	value  []byte
+	budget time.Duration
 }
 
 type constantWatch struct {
 	clock clock.Clock
 	// rows have not been sent.
-	rows []rowwatch.Row
+	rows   []rowwatch.Row
+	budget time.Duration
 }
 
 func (w constantWatcher) OpenWatch(request rowwatch.Request, _ func(*config.Table) error) (rowwatch.Watch, error) {
-	return &constantWatch{w.env.Clock, []rowwatch.Row{{Key: request.Targets[0].Key, Value: w.value, Found: true, Version: 1}}}, nil
+	return &constantWatch{w.env.Clock, []rowwatch.Row{{Key: request.Targets[0].Key, Value: w.value, Found: true, Version: 1}}, w.budget}, nil
 }
 
 func (w *constantWatch) ReadUpdate(ctx context.Context, interval time.Duration) (rowwatch.Update, error) {
@@ -44,7 +46,7 @@ func (w *constantWatch) ReadUpdate(ctx context.Context, interval time.Duration) 
 		watch.Sleep(ctx, interval)
 	}
 	step := rowwatch.Step{Rows: w.rows, Watermark: lookup.Answer{
-		State: lookup.StateAnswered, AsOf: 1, Moment: freshness.NewMoment(w.clock.Now()), Limits: freshness.Limits{Budget: 2 * time.Second},
+		State: lookup.StateAnswered, AsOf: 1, Moment: freshness.NewMoment(w.clock.Now()), Limits: freshness.Limits{Budget: w.budget},
 	}}
 	w.rows = nil
 	return rowwatch.Update{Steps: []rowwatch.Step{step}}, ctx.Err()
@@ -58,7 +60,7 @@ func TestLargeWatchesRecoverAfterRestartOfTheirCache(t *testing.T) {
 		const watchCount, valueBytes = 400, 100_000
 		network, placement := simnet.New(), &topology.Map{Nodes: []topology.Node{testenv.NewNode("a", topology.RoleCache)}}
 		network.SetPacketLimit("client", simnet.PacketLimit{PacketsPerSecond: 10_000, MaxQueueDelay: time.Second})
-		cache := constantWatcher{fakeCache{env: testenv.New(t, network, placement, "a", config.Default())}, make([]byte, valueBytes)}
+		cache := constantWatcher{fakeCache{env: testenv.New(t, network, placement, "a", config.Default())}, make([]byte, valueBytes), 2 * time.Second}
 		cache.env.Server, cache.env.Self.NodeAddress = clientapi.NewServer(service.New(cache.env, cache, nil)), cache.env.Self.RESPAddress
 		stopCache := testenv.Serve(t, cache.env)
 		options := freshpath.Options{Addresses: []string{"a:3"}, DialContext: network.NewHost("client").Dial}

@@ -3,8 +3,9 @@
 import asyncio
 import hashlib
 import json
+import time
 import unittest
-from contextlib import closing
+from contextlib import aclosing, closing
 
 import freshpath
 from freshpath._watch import Watch, iterate_on_loop
@@ -59,6 +60,24 @@ class WatchTest(unittest.IsolatedAsyncioTestCase):
                 self.assertEqual(item.code, freshpath.RefusalCode.ROW_FAILED)
             finally:
                 await watch.close()
+
+    async def test_blocked_event_loop_causes_no_refusal(self) -> None:
+        fields = {"status": "fresh", "as_of": 1, "age_ms": 5000, "ttl_ms": 1000, "held_ms": 0}
+
+        async def serve_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with closing(writer):
+                await reader.read(4096)
+                writer.write(b"HTTP/1.0 200 OK\r\nFreshpath-Clock-Id: a\r\nFreshpath-Clock-Ms: 0\r\n\r\n")
+                writer.write(f"event: watermark\ndata: {json.dumps(fields)}\n\n".encode())
+
+        async with await asyncio.start_server(serve_request, "127.0.0.1") as server:
+            options = freshpath.HttpOptions([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"])
+            items = iterate_on_loop(Watch(options, "", [], 0, 0.004, lambda _: None))
+            async with aclosing(items), asyncio.timeout(20):
+                while not isinstance(await anext(items), freshpath.State):
+                    pass
+                time.sleep(3)
+                self.assertIsInstance(await anext(items), freshpath.State)
 
     async def test_cache_of_another_cluster_ends_the_watch(self) -> None:
         cluster_hashes = ["unknown", hashlib.sha256(b"watch:original").hexdigest()[:16], "0123456789abcdef"]

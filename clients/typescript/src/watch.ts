@@ -19,6 +19,8 @@ const [minStaleMs, maxStaleMs] = [1000, 30_000];
 const [probeBudgetCount, maxProbeIntervalMs] = [10, 10_000];
 // The delay of a stream's request adds to every age until the first probe, which is immediate after a slower reply.
 const slowReplyMs = 100;
+// A cache lowers a budget to the watermark's age plus this, because the budget can change.
+const leaseMs = 5000;
 // A timer takes no longer delay.
 const maxDelayMs = 2 ** 31 - 1;
 
@@ -109,23 +111,35 @@ export class Watch {
     this.#followCaches().then(end, end);
     let news = this.#expectNews();
     try {
-      for (let expiresAt = performance.now() + replyTimeoutMs; ; ) {
+      for (let expiresAt = performance.now() + replyTimeoutMs, renewalDeadline = 0; ; ) {
         await waitWithTimeout(news, Math.min(expiresAt - performance.now(), maxDelayMs));
         signal?.throwIfAborted();
         if (ending) throw ending.error;
         news = this.#expectNews();
+        if (performance.now() < renewalDeadline && this.#hasExpiredLease()) {
+          expiresAt = renewalDeadline;
+          continue;
+        }
         const state = this.#buildState(raiseFloors);
         const wasRefused = expiresAt === Infinity;
         expiresAt = state ? performance.now() + this.#latest!.computeLifetimeMs(state) * (1 - this.maxDrift) : Infinity;
+        const busySince = performance.now();
         if (state) yield state;
         else if (!wasRefused) {
           yield new StaleError(`the watch has no state in its budget: ${this.#refusal.message}`, this.#refusal.code);
         }
+        // A caller that has blocked the event loop has left the later watermarks unread.
+        const now = performance.now();
+        renewalDeadline = state?.isDegraded === false ? now + Math.min(now - busySince, replyTimeoutMs) : 0;
       }
     } finally {
       signal?.removeEventListener("abort", stop);
       stop();
     }
+  }
+
+  #hasExpiredLease(): boolean {
+    return !!this.#latest && this.#latest.budgetMs >= leaseMs && this.#latest.measureLabel()?.isDegraded !== false;
   }
 
   #expectNews(): Promise<void> {

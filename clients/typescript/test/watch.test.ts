@@ -109,6 +109,22 @@ await test("a failed row is refused, and not degraded", { timeout: 20_000 }, asy
   }
 });
 
+await test("a blocked event loop causes no refusal", { timeout: 20_000 }, async (context) => {
+  const fields = { status: "fresh", as_of: 1, age_ms: 5000, ttl_ms: 1000, held_ms: 0 };
+  const server = createHttpServer((_, response) => {
+    response.setHeader("Freshpath-Clock-Id", "a").setHeader("Freshpath-Clock-Ms", 0);
+    response.end(`event: watermark\ndata: ${JSON.stringify(fields)}\n\n`);
+  }).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  let wasBlocked = false;
+  for await (const item of createWatch(server).iterateItems(() => undefined, context.signal)) {
+    if (wasBlocked) return assert.ok(!(item instanceof StaleError));
+    wasBlocked = !(item instanceof StaleError);
+    if (wasBlocked) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 3000);
+  }
+});
+
 function createSession(context: TestContext, urls: string[]): Promise<Session> {
   const redis = new Redis({ host: address.split(":")[0], port: Number(address.split(":")[1]), tls, password: token });
   context.after(() => redis.disconnect());

@@ -28,6 +28,8 @@ MIN_STALE_SECONDS, MAX_STALE_SECONDS = 1.0, 30.0
 PROBE_BUDGET_COUNT, MAX_PROBE_INTERVAL_SECONDS = 10, 10.0
 # The delay of a stream's request adds to every age until the first probe, which is immediate after a slower reply.
 SLOW_REPLY_SECONDS = 0.1
+# A cache lowers a budget to the watermark's age plus this, because the budget can change.
+LEASE_MS = 5000
 RETRIED_ERRORS = (OSError, HTTPException, ValueError, StaleError)
 
 
@@ -86,6 +88,9 @@ class Watch:
         self._rows: dict[str, Row] = {}
         # The time.monotonic() at which the last item changes without news, or None after a refusal.
         self._expires_at: float | None = time.monotonic() + REPLY_TIMEOUT_SECONDS
+        # When the caller got the last item, if that was fresh, and until when an expired lease is not reported.
+        self._busy_since: float | None = None
+        self._renewal_deadline = 0.0
 
     async def _follow_caches(self) -> None:
         urls = random.sample(list(self._options.urls), len(self._options.urls))
@@ -161,6 +166,10 @@ class Watch:
     async def wait_for_item(self) -> None:
         """Return when build_item may have another item, or raise the error that ends the watch."""
         self._follower = self._follower or asyncio.create_task(self._follow_caches())
+        if self._busy_since is not None:
+            # A caller that has blocked the event loop has left the later watermarks unread.
+            now = time.monotonic()
+            self._renewal_deadline, self._busy_since = now + min(now - self._busy_since, REPLY_TIMEOUT_SECONDS), None
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(None if self._expires_at is None else self._expires_at - time.monotonic()):
                 await self._has_news.wait()
@@ -176,8 +185,13 @@ class Watch:
             await asyncio.gather(self._follower, return_exceptions=True)
 
     def build_item(self) -> State | StaleError | None:
-        """Return None in place of a second refusal. The age is checked last."""
+        """Return None in place of a second refusal, and while a lease may be renewed. The age is checked last."""
         watermark = self._watermark
+        is_renewing = time.monotonic() < self._renewal_deadline
+        if is_renewing and watermark is not None and LEASE_MS <= watermark.budget_ms < watermark.measure_age_ms():
+            self._expires_at = self._renewal_deadline
+            return None
+        self._renewal_deadline = 0.0
         if watermark is not None and watermark.measure_age_ms() <= max(watermark.budget_ms, watermark.max_stale_ms):
             changes = self._list_changes()
             self._raise_floors(watermark.as_of)
@@ -186,6 +200,7 @@ class Watch:
             if (remaining_ms := (watermark.budget_ms if is_fresh else watermark.max_stale_ms) - age_ms) >= 0:
                 self._apply_changes(changes)
                 self._expires_at = time.monotonic() + remaining_ms * (1 - self._max_drift) / 1000
+                self._busy_since = time.monotonic() if is_fresh else None
                 return State(self._rows, changes, watermark.as_of, age_ms, remaining_ms * is_fresh, not is_fresh)
         was_refused, self._expires_at = self._expires_at is None, None
         return (
