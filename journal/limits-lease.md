@@ -18,8 +18,11 @@ Only the last was built.
 
 A source outage costs nothing, because the cache goes on renewing the lease. Every `config apply` waits 5.5 s in place of 2.2 s: it cannot know what an interrupted or concurrent run has stored.
 
+"No client changes" was a wrong guess: a client must [let a slow caller renew the lease](bugs/lease-refuses-slow-watcher.md). Those of 681ca51c do not.
+
 ## What stays
 
 - The TTL of a read is the rest of the budget under which it was answered. An application that keeps the value is not leased.
+- A watermark waits behind its rows, so a change that needs over 5 s on the link ends the lease.
 - Past the lease a watch can be degraded up to the old `max_stale`. That state has a label.
 - A `delivery_reserve` near or above 5 s leaves a watch no lease once its age is over three times that.
