@@ -263,7 +263,8 @@ func (w *sessionWatch) yieldState() bool {
 // allowRenewal delays the report of an expiry until a poll can have renewed the lease, because none is sent while the
 // caller is busy. The delay is at most busyDuration, and changes no label.
 func (w *sessionWatch) allowRenewal(ttl, busyDuration time.Duration) {
-	if timeout := min(busyDuration, rowwatch.MaxInterval+w.session.client.options.ReadTimeout); timeout > ttl-busyDuration {
+	timeout := min(busyDuration, rowwatch.MaxInterval+w.session.client.options.ReadTimeout)
+	if busyDuration > freshness.LimitsLease/2 && timeout > ttl-busyDuration {
 		w.expiry.Reset(timeout)
 	}
 }

@@ -129,8 +129,8 @@ export class Watch {
           yield new StaleError(`the watch has no state in its budget: ${this.#refusal.message}`, this.#refusal.code);
         }
         // A caller that has blocked the event loop has left the later watermarks unread.
-        const now = performance.now();
-        renewalDeadline = state?.isDegraded === false ? now + Math.min(now - busySince, replyTimeoutMs) : 0;
+        const busyMs = state?.isDegraded === false ? performance.now() - busySince : 0;
+        renewalDeadline = busyMs > leaseMs / 2 ? performance.now() + Math.min(busyMs, replyTimeoutMs) : 0;
       }
     } finally {
       signal?.removeEventListener("abort", stop);

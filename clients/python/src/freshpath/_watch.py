@@ -166,10 +166,10 @@ class Watch:
     async def wait_for_item(self) -> None:
         """Return when build_item may have another item, or raise the error that ends the watch."""
         self._follower = self._follower or asyncio.create_task(self._follow_caches())
-        if self._busy_since is not None:
+        now, busy_since, self._busy_since = time.monotonic(), self._busy_since, None
+        if busy_since is not None and now - busy_since > LEASE_MS / 2000:
             # A caller that has blocked the event loop has left the later watermarks unread.
-            now = time.monotonic()
-            self._renewal_deadline, self._busy_since = now + min(now - self._busy_since, REPLY_TIMEOUT_SECONDS), None
+            self._renewal_deadline = now + min(now - busy_since, REPLY_TIMEOUT_SECONDS)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(None if self._expires_at is None else self._expires_at - time.monotonic()):
                 await self._has_news.wait()
