@@ -17,6 +17,8 @@ class ArgumentTest(unittest.TestCase):
         session = freshpath.Client(redis_client).create_session()
         with self.assertRaisesRegex(freshpath.InvalidError, "surrogate"):
             session.get("price:\udcff")
+        # RedisCluster needs the name of a command as text.
+        self.assertEqual({call.args[0] for call in redis_client.execute_command.call_args_list}, {"FDESCRIBE"})
 
     def test_wrong_types(self) -> None:
         redis_client = create_redis_mock()

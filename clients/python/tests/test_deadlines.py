@@ -58,6 +58,14 @@ class DeadlineTest(unittest.IsolatedAsyncioTestCase):
         await self.assert_canceled(reply)
         self.assertLessEqual(set(threading.enumerate()), threads)
 
+    async def test_refresh_outlasts_a_canceled_read(self) -> None:
+        with mock.patch("freshpath._async_connection.ABANDONED_REFRESH_SECONDS", 60, create=True):
+            read = asyncio.create_task(self.session.get("price:1"))
+            reply = await self.wait_for_call()
+            read.cancel()
+            await asyncio.wait([reply], timeout=0.1)
+            self.assertFalse(reply.done())
+
     async def test_canceled_call_does_not_cancel_another(self) -> None:
         first, second = (asyncio.create_task(self.client.create_session()) for _ in range(2))
         reply = await self.wait_for_call()

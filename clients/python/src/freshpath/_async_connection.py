@@ -30,6 +30,8 @@ from ._connection import (
 MAX_REPLY_SECONDS = 60.0
 # A later call starts its own refresh, so that a dead connection does not block all calls that follow.
 REFRESH_SHARING_SECONDS = 0.5
+# A refresh outlasts its calls by this long, so that calls with a shorter timeout than a handshake get a connection.
+ABANDONED_REFRESH_SECONDS = 3.0
 
 Value = TypeVar("Value")
 
@@ -43,14 +45,22 @@ class Refresh:
     waiter_count: int = 0
 
     def is_shareable(self) -> bool:
-        is_running = self.waiter_count > 0 and not self.task.done()
-        return is_running and time.monotonic() - self.started_at < REFRESH_SHARING_SECONDS
+        return not self.task.done() and time.monotonic() - self.started_at < REFRESH_SHARING_SECONDS
+
+    def discard_if_abandoned(self) -> None:
+        if self.waiter_count == 0:
+            discard_task(self.task)
+
+
+def retrieve_exception(task: asyncio.Task[Any]) -> None:
+    """Keep asyncio from logging the exception of task, which has ended, as never retrieved."""
+    if not task.cancelled():
+        task.exception()
 
 
 def discard_task(task: asyncio.Task[Any]) -> None:
-    """Cancel task, and keep asyncio from logging its exception as never retrieved."""
     task.cancel()
-    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    task.add_done_callback(retrieve_exception)
 
 
 class AsyncConnection(Connection):
@@ -69,7 +79,7 @@ class AsyncConnection(Connection):
             raise_translated(error)
 
     async def load_description_async(self, keys: Iterable[str] = ()) -> Description:
-        """Concurrent calls share a refresh and its error. The last of them to end cancels it."""
+        """Concurrent calls share a refresh and its error. It is canceled some time after the last has ended."""
         if (known := self.find_description(keys)) is not None:
             return known
         if (refresh := self._refresh) is None or not refresh.is_shareable():
@@ -79,8 +89,9 @@ class AsyncConnection(Connection):
             return await asyncio.shield(refresh.task)
         finally:
             refresh.waiter_count -= 1
-            if refresh.waiter_count == 0:
-                discard_task(refresh.task)
+            if refresh.waiter_count == 0 and not refresh.task.done():
+                refresh.task.add_done_callback(retrieve_exception)
+                asyncio.get_running_loop().call_later(ABANDONED_REFRESH_SECONDS, refresh.discard_if_abandoned)
 
     async def _refresh_description(self) -> Description:
         """Store the first reply. Each further cache is asked after a failure, or after DESCRIBE_HEDGE_SECONDS."""

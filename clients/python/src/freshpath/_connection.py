@@ -180,7 +180,10 @@ class Connection:
         """Raise UnicodeEncodeError where the Redis client would replace a lone surrogate, and so name another key."""
         if not self._replaces_characters:
             return arguments
-        return [argument.encode() if isinstance(argument, str) else argument for argument in arguments]
+        for argument in arguments:
+            if isinstance(argument, str):
+                argument.encode()
+        return arguments
 
     def encode_arguments(self, arguments: list[str | bytes | int]) -> list[bytes]:
         try:
