@@ -27,8 +27,8 @@ It also gave such an answer a budget of zero, to end its TTL. That budget outliv
 two labels in 18 of 200 simulation seeds. The TTL now follows the label.
 And it deleted the wall times with the second node. A restarted cache then labeled an answer with 4.7 s, 8.6 s after the write, where cd0fa5f had the true age. Wall times now limit unverified ages only.
 
-Unverified ages first still labeled degraded answers. With wrong wall clocks such a label [omitted a freeze](bugs/unverified-age-labels-answer.md), so they now give no answer at all.
-
 ## Cost
 
-During a source outage, a cache that has restarted counts its downtime as age, so a tight path is refused earlier than on its siblings. Without a saved watermark it refuses every path.
+During a source outage, a cache that has restarted counts its downtime as age, so a tight path is refused earlier than on its siblings. Without a saved watermark it answers only on degrade paths.
+A degraded label can still omit a freeze if wall clocks are off too. The README lists that limit with its script.
+That script has one replica, and a cache whose own watermark is past `max_stale`. cd0fa5f refused there for lack of a second node, with or without a freeze.

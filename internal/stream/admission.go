@@ -8,7 +8,7 @@ import (
 )
 
 // minUnverifiedAge is the age below which an unverified watermark is ignored. In a healthy cluster a verified one
-// follows sooner, so no node reports one there. In an outage upstream repeats its last one.
+// follows sooner, so no answer is labeled there. In an outage upstream repeats its last one.
 const minUnverifiedAge = time.Second
 
 // publishProgress advances the Tracker to position, with what the node may use of received.

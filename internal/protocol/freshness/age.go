@@ -30,7 +30,7 @@ const MaxCommitIndex = CommitIndex(math.MaxInt64)
 
 // Moment is a point on the local clock before which all acknowledged writes are reflected.
 // The zero value is unknown. An unverified Moment may omit a time in which the clock of an upstream stood still, so
-// no answer may have it as its age. Every verified Moment is larger than every unverified
+// it can label a degraded answer, but never makes one fresh. Every verified Moment is larger than every unverified
 // one, and within each kind a larger Moment is younger.
 type Moment uint64
 

@@ -59,7 +59,7 @@ func (l Limits) ComputeReserve(deliveryReserve time.Duration) time.Duration {
 	return min(deliveryReserve, l.Budget/4)
 }
 
-// ComputeTTL returns how long an answer of this status and age stays fresh.
+// ComputeTTL returns how long an answer of this status and age stays fresh. An unverified age can be below the budget.
 func (l Limits) ComputeTTL(status Status, age time.Duration) time.Duration {
 	if status != StatusFresh {
 		return 0

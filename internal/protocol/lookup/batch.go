@@ -184,7 +184,7 @@ func (a *Answer) Classify(now clock.Time, reserve time.Duration) (freshness.Stat
 	}
 	age := a.Moment.ComputeAge(now)
 	if !a.Moment.IsVerified() {
-		return freshness.StatusRefused, age
+		return freshness.Limits{MaxStale: a.Limits.MaxStale}.ClassifyAge(age, 0), age
 	}
 	return a.Limits.ClassifyAge(age, reserve), age
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/rowcache"
@@ -170,7 +171,7 @@ func (r *readState) finishMiss(state *tableState, item *lookup.Item, isResident 
 	}
 	observed := readConditions{
 		isAhead: item.Floor > state.progress.Position, isFarAhead: state.progress.IsFarBehind(item.Floor),
-		needsFill: !isResident, mayEscalate: state.mayEscalate(item.Moment.IsVerified()),
+		needsFill: !isResident, mayEscalate: state.mayEscalate(item.Moment != freshness.UnknownMoment),
 	}
 	cause := state.describeOutdatedTable(item.Floor)
 	if state.isOutdated() && item.State != lookup.StateAnswered ||

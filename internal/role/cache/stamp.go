@@ -56,6 +56,8 @@ func (s *tableState) load(current *layout, route *tableRoute, batch *lookup.Batc
 	s.status.Index, s.group = state.MinValidFrom, batch.Scope.SelectGroup(route.Index, route.View != nil)
 	if s.settings = current.selectSettings(batch); !s.progress.IsUsableUnder(s.settings) {
 		s.progress = &freshness.Progress{Position: s.progress.Position}
+	} else if s.progress.Unverified.Moment != freshness.UnknownMoment && s.needsUnverifiedAge() {
+		s.progress = s.progress.SelectUnverified()
 	}
 	if batch.IsPinned {
 		// The first round has established the age.
@@ -68,18 +70,24 @@ func (s *tableState) load(current *layout, route *tableRoute, batch *lookup.Batc
 	}
 }
 
+// needsUnverifiedAge is false once there is a verified age, because only that one cannot omit a freeze.
+func (s *tableState) needsUnverifiedAge() bool {
+	return s.limits.MaxStale > 0 && !s.progress.Newest.Moment.IsVerified()
+}
+
 func (s *tableState) isOnTarget(moment freshness.Moment) bool {
 	return moment >= s.onTargetMoment || moment.IsVerified() && moment.ComputeAge(s.now) <= s.targetAge
 }
 
 // mayUseStamp reports whether an answer may have the Moment of the fill or the escalation that returned entry.
 func (s *tableState) mayUseStamp(entry *entrytable.Entry) bool {
-	c := s.route.dataset.cache
+	c, maxAge := s.route.dataset.cache, max(s.limits.Budget, s.limits.MaxStale)
 	// A stored entry was escalated by another read, possibly under later settings.
 	if isStored := entry.Generation != 0; isStored && !s.settings.Covers(c.layout.Load().settings) {
 		return false
 	}
-	return c.env.FilterMoment(entry.Moment) != freshness.UnknownMoment
+	return c.env.FilterMoment(entry.Moment) != freshness.UnknownMoment &&
+		(!s.progress.Newest.Moment.IsUnverified() || entry.Moment.ComputeAge(s.now) <= maxAge)
 }
 
 // answerItem answers item from an entry that is valid through the stream's position and knownIndex. The

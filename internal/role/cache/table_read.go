@@ -141,7 +141,7 @@ func (t *tableRead) observeKeys() readConditions {
 	t.requiredIndex = max(floor, common.From)
 	observed.isComplete = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment)
 	observed.isAhead = !isAnswered && t.requiredIndex > d.rows.GetPosition()
-	observed.mayEscalate = !t.hasEscalated && t.mayEscalate(isAnswered && common.Moment.IsVerified())
+	observed.mayEscalate = !t.hasEscalated && t.mayEscalate(isAnswered && common.Moment != freshness.UnknownMoment)
 	observed.isDelegated, observed.blocksReplies = t.hasDelegated || p.batch.IsDelegated, p.batch.IsBlocking()
 	observed.hasWaited, observed.isFarAhead = t.now.Sub(p.startedAt) >= minFloorWait, t.progress.IsFarBehind(t.requiredIndex)
 	switch {
