@@ -277,9 +277,11 @@ func TestLoadsStayWithinTheLockTable(t *testing.T) {
 	}
 	c := f.startConnector("a").waitUntilFresh()
 	f.server.Execute("TRUNCATE part1")
+	// The query of the comparison locks every partition too, so it must follow the load, for which listRows waits.
+	c.waitUntilFresh().listRows()
+	require.Zero(t, maxHolderCount.Load())
 	c.requireRowsOfQuery(valueSQL)
 	require.Equal(t, 1, c.countScans())
-	require.Zero(t, maxHolderCount.Load())
 }
 
 func TestPreviousValuesDuringLoadHaveTheirOwnLimit(t *testing.T) {
