@@ -103,7 +103,7 @@ func (w worker) runScript(t *testing.T, executable, script string) (showsBug boo
 	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited && exit.ExitCode() == 1 && !tracebackPattern.Match(output) {
 		return true, nil
 	}
-	return false, errors.Join(err, ctx.Err())
+	return false, err
 }
 
 // runEachScript calls check in a parallel subtest for each script named fileName.
@@ -150,8 +150,6 @@ func TestKnownBugsShow(t *testing.T) {
 				return
 			} else if err == nil && isRace {
 				t.Skip("inconclusive: this run has missed the race")
-			} else if errors.Is(err, context.DeadlineExceeded) {
-				t.Skipf("inconclusive: these cores have not finished the script within timeout=%v", scriptTimeout)
 			}
 		}
 		require.NoError(t, err, "the script has failed")
