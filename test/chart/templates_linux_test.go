@@ -144,3 +144,10 @@ func TestBadValuesAreRefused(t *testing.T) {
 		require.Contains(t, output, expected, values)
 	}
 }
+
+func TestBudgetProtectsUnreadyBuilders(t *testing.T) {
+	t.Parallel()
+	_, budget, _ := strings.Cut(renderChart(t, "--show-only=templates/disruption-budgets.yaml"), "name: "+releaseName+"-view\n")
+	budget, _, _ = strings.Cut(budget, "\n---")
+	require.Contains(t, budget, "unhealthyPodEvictionPolicy: IfHealthyBudget")
+}

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -126,7 +127,7 @@ func describeUnreadyOrOlder(status node.Status, maxAge time.Duration) string {
 }
 
 // checkReadiness refuses to route to a node that is not ready, and to give up a ready node whose
-// alternatives are not.
+// alternatives are not, or a builder whose alternatives lack a view that it serves.
 func checkReadiness(ctx context.Context, previous, next *topology.Map) error {
 	compareViews := newViewComparison(ctx, previous)
 	activatedNodes := slices.DeleteFunc(listDeactivatedNodes(next, previous), func(member topology.Node) bool {
@@ -140,6 +141,8 @@ func checkReadiness(ctx context.Context, previous, next *topology.Map) error {
 		// A source member that lags is no part of the majority, but any other node still answers reads.
 		if status.IsCurrent() || status.IsReady && member.Role != topology.RoleSource {
 			checks[member.Name] = compareViews(newReadinessCheck(status))
+		} else if viewAges := status.ListViewAges(); member.Role == topology.RoleView && len(viewAges) > 0 {
+			checks[member.Name] = newServedViewsCheck(viewAges)
 		}
 		return ""
 	}))
@@ -160,6 +163,22 @@ func checkReadiness(ctx context.Context, previous, next *topology.Map) error {
 		}
 	}
 	return checkMovedSlots(ctx, previous, next)
+}
+
+// newServedViewsCheck accepts a builder, ready or not, that serves each view of viewAges at about that age.
+func newServedViewsCheck(viewAges map[string]time.Duration) statusCheck {
+	fetchedAt := time.Now()
+	return func(_ topology.Node, status node.Status) string {
+		actualAges := status.ListViewAges()
+		for _, name := range slices.Sorted(maps.Keys(viewAges)) {
+			if age, isServed := actualAges[name]; !isServed {
+				return "it does not serve view " + name
+			} else if age > viewAges[name]+time.Since(fetchedAt)+node.CurrentAge {
+				return fmt.Sprintf("view %s lags by %d ms", name, age.Milliseconds())
+			}
+		}
+		return ""
+	}
 }
 
 // checkShardReplicas refuses to give up the last head unless each slot keeps a ready replica.

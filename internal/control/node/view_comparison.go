@@ -65,3 +65,15 @@ func (c *ViewComparison) surveyPeers(ctx context.Context, placement *topology.Ma
 	}
 	return slices.Clone(c.surveys[scope].nodes)
 }
+
+// ListViewAges returns the age of each view that the builder with s serves. It need not be ready.
+func (s Status) ListViewAges() map[string]time.Duration {
+	report, _ := s.buildReport() // A malformed report has no views.
+	ages := map[string]time.Duration{}
+	for name, view := range report.Views {
+		if age := view.GetAge(); age != diagnosis.UnknownAge {
+			ages[name] = time.Duration(age)
+		}
+	}
+	return ages
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -65,6 +66,9 @@ func (s *Service) servePreparation(ctx context.Context, payload []byte) ([]byte,
 	document, err := decompressDocument(bytes.NewReader(payload))
 	if err != nil {
 		return nil, err
+	}
+	if s.Store.GetDocument().IsProvisional() {
+		return nil, errors.New("the builder lacks the cluster's settings, and so does not know which views change")
 	}
 	next, err := document.ParseConfig()
 	if err != nil {

@@ -48,10 +48,14 @@ type dataset struct {
 	computeRecentLimit func() int
 	// planDisk returns the memory of the disk to which tables of this size must move, or zero.
 	planDisk func(tableBytes int) int
+	// limitDiskMemory returns the memory that a disk with memoryBytes may keep.
+	limitDiskMemory func(memoryBytes int) int
 	// stopForDisk ends the view after a failure of its disk, and returns an error. The caller holds no lock.
 	stopForDisk  func(cause error) error
 	disks        *diskSet
 	spillRetryAt atomic.Pointer[time.Time]
+	// isLoadOnDisk says that the pipeline of the last load had a disk at its last chance to spill.
+	isLoadOnDisk atomic.Bool
 
 	// writeMutex guards the fields below, and is held for whole transactions. A change of pipeline's rows,
 	// or of the next three fields, also takes readMutex, after writeMutex. Reads take only readMutex.
@@ -75,6 +79,7 @@ func newDataset(view *config.View, slots keyspace.SlotRange, metrics *viewMetric
 	d.options = dataflow.Options{View: view, Slots: slots, ReportError: metrics.reportRowError, BeginLargeChange: d.servePreviousRows}
 	d.checkMemory, d.computeRecentLimit = func(bool) error { return nil }, func() int { return maxRecentBytes }
 	d.planDisk, d.stopForDisk = func(int) int { return 0 }, func(cause error) error { return cause }
+	d.limitDiskMemory = func(memoryBytes int) int { return memoryBytes }
 	d.pipeline = d.newPipeline(0)
 	d.pipeline.CheckProgress = d.recordServingBytes
 	return d
@@ -244,6 +249,7 @@ type backfill struct {
 }
 
 func (b *backfill) AddRows(rows change.Batch) error {
+	b.dataset.shrinkDisk(b.pipeline, false)
 	b.pipeline.LoadRows(rows)
 	return b.dataset.checkPipeline(b.pipeline)
 }

@@ -29,6 +29,12 @@ const (
 	maxDiskMemoryBytes      = 4 << 30
 )
 
+// A view that exceeds the limit waits up to shrinkTimeout for the others to return to their shares.
+const (
+	shrinkTimeout      = 30 * time.Second
+	shrinkPollInterval = 10 * time.Millisecond
+)
+
 // minRecentBytes lets the subscribers and the log of a view continue while the rows fill the limit.
 const minRecentBytes = 4 << 20
 
@@ -57,10 +63,26 @@ func (b *Builder) computeRecentLimit() int {
 	return int(min(max(b.computeFreeBytes()/int64(2*viewCount), minRecentBytes), maxRecentBytes))
 }
 
-// computeDiskShare returns the most memory that the disk of one view may use. Half of the limit remains for backfills,
-// large transactions and recent changes.
+// computeDiskShare returns the memory that one copy of a view may keep while memory is short. Half of the limit remains
+// for backfills, large transactions and recent changes.
 func (b *Builder) computeDiskShare() int {
-	return int(min(max(b.getMemoryLimit()/int64(2*max(1, len(b.getWorkers()))), minDiskMemoryBytes), maxDiskMemoryBytes))
+	copyCount := int64(0)
+	for _, w := range b.listAllWorkers() {
+		if copyCount++; w.dataset.metrics.servingBytes.Load() > 0 && w.dataset.metrics.loadingBytes.Load() > 0 {
+			copyCount++
+		}
+	}
+	return int(min(max(b.getMemoryLimit()/(2*max(1, copyCount)), minDiskMemoryBytes), maxDiskMemoryBytes))
+}
+
+func (b *Builder) isMemoryShort() bool { return b.computeFreeBytes() < b.getMemoryLimit()/4 }
+
+// limitDiskMemory is a dataset.limitDiskMemory. A resize empties the caches, so it waits until memory is short.
+func (b *Builder) limitDiskMemory(memoryBytes int) int {
+	if memoryBytes > minDiskMemoryBytes && b.isMemoryShort() {
+		return min(memoryBytes, b.computeDiskShare())
+	}
+	return memoryBytes
 }
 
 // newDiskPlanner returns a dataset.planDisk. The move pauses a view, so its copies move at different sizes.
@@ -68,7 +90,7 @@ func (b *Builder) newDiskPlanner() func(tableBytes int) int {
 	maxTableBytes := b.maxResidentBytes + rand.IntN(b.maxResidentBytes/4+1)
 	return func(tableBytes int) int {
 		share := b.computeDiskShare()
-		if tableBytes <= maxTableBytes && (tableBytes <= share || b.computeFreeBytes() >= b.getMemoryLimit()/4) {
+		if tableBytes <= maxTableBytes && (tableBytes <= share || !b.isMemoryShort()) {
 			return 0
 		}
 		return min(share, tableBytes+int(max(0, b.computeFreeBytes()/2)))
@@ -94,18 +116,46 @@ func (w *worker) getExtraBytes() int64 {
 	return 0
 }
 
-// canShrink reports whether the view serves from memory, and would need less on a disk that has not failed.
+// canShrink reports whether the view is about to return to its share: it has a disk with more memory, or would need less
+// on a disk that has not failed.
 func (w *worker) canShrink() bool {
-	metrics := w.dataset.metrics
-	return metrics.diskMemoryBytes.Load() == 0 && metrics.servingBytes.Load() > int64(w.builder.computeDiskShare()) &&
-		w.dataset.spillRetryAt.Load() == nil
+	metrics, share := w.dataset.metrics, int64(w.builder.computeDiskShare())
+	diskBytes := metrics.diskMemoryBytes.Load()
+	return diskBytes > share || w.canSpillLoad() ||
+		diskBytes == 0 && metrics.servingBytes.Load() > share && w.dataset.spillRetryAt.Load() == nil
+}
+
+// canSpillLoad reports whether a load exceeds its share in memory, and so moves to disk at its next chance.
+func (w *worker) canSpillLoad() bool {
+	d := w.dataset
+	return d.metrics.loadingBytes.Load() > int64(w.builder.computeDiskShare()) && !d.isLoadOnDisk.Load() &&
+		d.spillRetryAt.Load() == nil
+}
+
+// waitForOthersToShrink keeps w from growing while the views exceed the limit and another one is about to shrink. A
+// worker that waits here cannot shrink, so none waits for it.
+func (w *worker) waitForOthersToShrink(ctx context.Context) {
+	w.awaitsMemory.Store(true)
+	defer w.awaitsMemory.Store(false)
+	isShrinking := func(other *worker) bool { return !other.awaitsMemory.Load() && other.canShrink() }
+	for deadline := time.Now().Add(shrinkTimeout); time.Now().Before(deadline) && w.builder.exceedsMemoryLimit(); {
+		if !slices.ContainsFunc(w.builder.listAllWorkers(), isShrinking) || !watch.Sleep(ctx, shrinkPollInterval) {
+			return
+		}
+	}
 }
 
 // checkMemory evicts the largest view if the views exceed the limit. The standby ones whose time ends first, and then
 // one with extra bytes, come before it, so that adding a view cannot stop one that has readers. If that is w, it waits
 // for the end of ctx, so w cannot grow meanwhile. It returns the error of ctx. Between transactions, where w grows
-// little, it leaves the excess to the views that are about to move to disk.
+// little, it leaves the excess to the views that are about to shrink, and otherwise it first waits for them.
 func (w *worker) checkMemory(ctx context.Context, isBetweenTransactions bool) error {
+	if !isBetweenTransactions && w.builder.exceedsMemoryLimit() {
+		if w.canSpillLoad() {
+			return ctx.Err()
+		}
+		w.waitForOthersToShrink(ctx)
+	}
 	// This precedes the check, so that the excess is never that of a standby worker which has ended since.
 	b, standbyWorkers := w.builder, w.builder.getStandbyWorkers()
 	if !b.exceedsMemoryLimit() || isBetweenTransactions && slices.ContainsFunc(b.listAllWorkers(), (*worker).canShrink) {

@@ -149,6 +149,7 @@ func (p *persister) persistState(ctx context.Context) error {
 	}
 	rowCount, stateBytes := d.pipeline.GetSize()
 	d.spillServingTables(true)
+	d.shrinkDisk(d.pipeline, true)
 	d.recordSize()
 	disk := d.pipeline.GetDisk()
 	isDue := d.hasLogGap || p.directory.GetLogBytes() > min(max(minCheckpointLogBytes, stateBytes), maxCheckpointLogBytes)

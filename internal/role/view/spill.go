@@ -56,11 +56,29 @@ func (d *dataset) spillTables(pipeline *dataflow.Pipeline, diskMemoryBytes int, 
 	}
 }
 
+// shrinkDisk gives the disk of pipeline the memory that limitDiskMemory returns, if it has one. It requires that no
+// table is being scanned.
+func (d *dataset) shrinkDisk(pipeline *dataflow.Pipeline, isServing bool) {
+	disk := pipeline.GetDisk()
+	if disk == nil {
+		return
+	}
+	if memoryBytes := d.limitDiskMemory(disk.GetMemoryBytes()); memoryBytes < disk.GetMemoryBytes() {
+		threads.Expand()
+		if isServing {
+			d.readMutex.Lock()
+			defer d.readMutex.Unlock()
+		}
+		disk.Resize(memoryBytes)
+	}
+}
+
 // spillDuringLoad is a dataflow.Options.SpillDuringLoad.
 func (d *dataset) spillDuringLoad(pipeline *dataflow.Pipeline) error {
 	if diskMemoryBytes, isDue := d.isSpillDue(pipeline); isDue {
 		d.spillTables(pipeline, diskMemoryBytes, nil)
 	}
+	d.isLoadOnDisk.Store(pipeline.GetDisk() != nil)
 	return pipeline.GetError()
 }
 

@@ -82,9 +82,11 @@ func TestLowerMemoryLimitReopensDiskWithoutBackfill(t *testing.T) {
 		time.Sleep(time.Second)
 		c.writeBlobs(2)
 		c.requireBlobOnDisk(a, 1)
+		present := a.getWorkers()["copy"]
 		a.env.Config.Store(parseWithBuiltViews(t, fmt.Sprintf(largeViewYAML, "64MiB")))
 		c.writeBlobs(1)
-		c.requireBlobOnDisk(a, 0)
+		c.requireBlobOnDisk(a, 1)
+		require.Same(t, present, a.getWorkers()["copy"])
 	})
 }
 
@@ -126,5 +128,67 @@ func TestViewOnFailedDiskIsRebuiltInMemory(t *testing.T) {
 		isFailing.Store(false)
 		time.Sleep(diskRetryInterval)
 		c.requireBlobOnDisk(a, 1)
+	})
+}
+
+func (c *testCluster) requireServing(b *testBuilder, names ...string) {
+	c.T.Helper()
+	time.Sleep(5 * time.Second)
+	for _, name := range names {
+		require.Equal(c.T, "serving", b.getViewStatus(name).State, "view=%s", name)
+	}
+	require.False(c.T, b.exceedsMemoryLimit())
+}
+
+func TestJoinThatExceedsMemoryIsBuiltOnDisk(t *testing.T) {
+	const configYAML = `
+paths:
+  blobs: {tables: [blob, offer, copy], budget: 5s}
+  prices: {tables: [price, stock, card], budget: 5s}
+builder: {max_memory: 48MiB}
+views:
+  copy:
+    from: "offer:{<store>}:<id>"
+    join: {blob: "blob:0-<id>"}
+    key: "copy:{<store>}"
+    order_by: [{by: id}]
+    select: {blob: blob}
+`
+	runCluster(t, 1, configYAML, func(t *testing.T, c *testCluster) {
+		c.writeBlobs(1)
+		c.commitTransaction(func(index freshness.CommitIndex) (changes change.Batch) {
+			for store := range 64 << 20 / blobBytes {
+				changes = changes.AppendSet(index, fmt.Appendf(nil, "offer:{%d}:0", store), []byte("1"))
+			}
+			return changes
+		})
+		a := c.startBuilder("a", nil)
+		c.requireServing(a, "copy")
+		require.True(t, a.getViewStatus("copy").IsOnDisk)
+	})
+}
+
+func TestViewsOnDiskYieldMemoryToAddedOnes(t *testing.T) {
+	formatConfig := func(names []string) string {
+		text := strings.Replace(fmt.Sprintf(largeViewYAML, "96MiB"), "copy]", strings.Join(names, ", ")+"]", 1)
+		for _, name := range names[1:] {
+			text += fmt.Sprintf("  %[1]s: {from: 'blob:<id>', key: '%[1]s:{a}<id>'}\n", name)
+		}
+		return text
+	}
+	names := []string{"copy", "second", "third", "fourth"}
+	runCluster(t, 1, formatConfig(names[:1]), func(t *testing.T, c *testCluster) {
+		c.maxResidentBytes = 4 << 20
+		c.writeBlobs(8)
+		a := c.startBuilder("a", nil)
+		c.requireServing(a, "copy")
+		first := a.getWorkers()["copy"]
+		for count := 2; count <= len(names); count++ {
+			a.env.Config.Store(parseWithBuiltViews(t, formatConfig(names[:count])))
+			c.requireServing(a, names[:count]...)
+		}
+		require.Same(t, first, a.getWorkers()["copy"])
+		require.Len(t, c.readKeys(a, "copy:{a}0-0")[0].Value, blobBytes)
+		require.EqualValues(t, minDiskMemoryBytes, first.dataset.metrics.diskMemoryBytes.Load())
 	})
 }

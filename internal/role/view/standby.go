@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
@@ -48,10 +49,9 @@ func (b *Builder) PrepareViews(ctx context.Context, next *config.Config) (progre
 		if present := b.getWorkers()[name]; present != nil {
 			presentAge = present.computeAge()
 		}
-		// No age exceeds that of a present view which has never been served, and so has nothing to keep.
 		if w.refusal != nil {
 			progress.OversizedViews = append(progress.OversizedViews, name)
-		} else if w.computeAge()-presentAge > maxStandbyLag {
+		} else if age := w.computeAge(); age == freshness.UnknownAge || age-presentAge > maxStandbyLag {
 			if progress.BuildingViews = append(progress.BuildingViews, name); presentAge > w.getBudget() {
 				progress.StalledViews = append(progress.StalledViews, name)
 			}
@@ -122,7 +122,10 @@ func (b *Builder) startStandbyWorkers(ctx context.Context, fail func(error), nex
 			b.addStandbyWorker(w)
 			defer w.start(ctx, fail)
 		}
-		w.standbyUntil.Store(&leaseEnd)
+		if w.standbyUntil.Store(&leaseEnd); w.refusal != nil {
+			// It is reported once, because the inputs can shrink before the next command.
+			w.standbyUntil.Store(&time.Time{})
+		}
 		workers = append(workers, w)
 	}
 	return workers
@@ -144,7 +147,7 @@ func (b *Builder) promoteStandbyWorker(table *config.Table, slots keyspace.SlotR
 
 // removeStandbyWorkers removes those that are in retained. It stops those that have expired, are evicted, or would
 // share their state on disk with a new worker for one of identities. An evicted one of the last preparation is
-// reported as oversized until the configuration, and so possibly the limit, changes.
+// reported as oversized, unless the configuration, and so possibly the limit, changes first.
 func (b *Builder) removeStandbyWorkers(retained map[string]*worker, identities []string, evicted *worker) {
 	var kept, ended []*worker
 	configuration, workers := b.env.Config.Load(), b.getStandbyWorkers()

@@ -152,3 +152,23 @@ func TestUnusedDefinitionGivesWayToThePreparedOne(t *testing.T) {
 		require.False(t, a.exceedsMemoryLimit())
 	})
 }
+
+func TestOversizedViewIsBuiltAgainForTheNextCommand(t *testing.T) {
+	runCluster(t, 1, fmt.Sprintf(blobViewYAML, "a", 8), func(t *testing.T, c *testCluster) {
+		a := c.startBlobBuilder()
+		for range 2 {
+			require.Equal(t, PreparationProgress{OversizedViews: []string{"copy"}}, c.prepareBlobView(a, "b"))
+		}
+	})
+}
+
+func TestRestartedBuilderReportsAnUnbuiltViewAsBuilding(t *testing.T) {
+	runCluster(t, 1, fmt.Sprintf(copyViewYAML, "row.cents"), func(t *testing.T, c *testCluster) {
+		c.source.snapshotDelay.Store(int64(time.Minute))
+		c.head.snapshotDelay.Store(int64(time.Minute))
+		a := c.startBuilder("a", nil)
+		actual, err := a.PrepareViews(t.Context(), parseWithBuiltViews(t, fmt.Sprintf(copyViewYAML, "row.unit")))
+		require.NoError(t, err)
+		require.Equal(t, []string{"copy"}, actual.BuildingViews)
+	})
+}

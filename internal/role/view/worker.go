@@ -32,6 +32,8 @@ type worker struct {
 	retryDelay time.Duration
 	// replacesServing says that the view has readers, and was evicted only for a second copy of its rows.
 	replacesServing bool
+	// awaitsMemory says that the worker is in waitForOthersToShrink.
+	awaitsMemory atomic.Bool
 	// standbyUntil is the end of a standby worker. Only Builder.Run sets it.
 	standbyUntil atomic.Pointer[time.Time]
 
@@ -64,7 +66,7 @@ func (w *worker) start(ctx context.Context, fail func(error)) {
 	ctx, w.cancel = context.WithCancel(ctx)
 	w.dataset.checkMemory = func(isBetweenTransactions bool) error { return w.checkMemory(ctx, isBetweenTransactions) }
 	w.dataset.computeRecentLimit = w.builder.computeRecentLimit
-	w.dataset.planDisk = w.builder.newDiskPlanner()
+	w.dataset.planDisk, w.dataset.limitDiskMemory = w.builder.newDiskPlanner(), w.builder.limitDiskMemory
 	w.dataset.stopForDisk = func(cause error) error { return w.stopForDisk(ctx, cause) }
 	w.goroutines.Go(func() {
 		if disk := w.persister.recoverState(ctx, w.builder.computeDiskShare()); disk != nil {

@@ -10,7 +10,8 @@ metadata:
 spec:
   maxUnavailable: 1
   # A source member that is not ready can still have the evidence that the recovery of the others needs.
-  unhealthyPodEvictionPolicy: {{ eq $role "source" | ternary "IfHealthyBudget" "AlwaysAllow" }}
+  # All builders are unready while they build a new view, and they serve the present ones meanwhile.
+  unhealthyPodEvictionPolicy: {{ has $role (list "source" "view") | ternary "IfHealthyBudget" "AlwaysAllow" }}
   selector:
     matchLabels: {{- $selector | nindent 6 }}
 {{- end }}

@@ -176,13 +176,16 @@ func (g *groupSet) emitsChanges() bool { return g.stage.ordered == nil && !g.sta
 
 // emitLoadedRows passes each group to the consumer.
 func (g *groupSet) emitLoadedRows() {
-	p, count := g.stage.pipeline, 0
-	for row := range g.stage.outputs.All() {
-		g.stage.emitRow(p.Index, row.Key, decodeOutput(row.Value))
-		if count++; count%p.ChunkLength == 0 {
+	s, p := g.stage, g.stage.pipeline
+	s.beginRun()
+	for row := range s.outputs.All() {
+		s.emitRow(p.Index, row.Key, decodeOutput(row.Value))
+		s.runRowCount, s.remainingRunBytes = s.runRowCount+1, s.remainingRunBytes-len(row.Value)
+		if s.runRowCount == p.ChunkLength || s.isRunComplete() {
 			if p.offerSpill(); p.err != nil {
 				return
 			}
+			s.beginRun()
 		}
 	}
 }

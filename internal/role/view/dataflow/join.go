@@ -16,8 +16,13 @@ import (
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
-// loadedChunkCount chunks of a load are evaluated between two chances to spill.
-const loadedChunkCount = 16
+// Between two chances to spill, a load applies one run of rows. That has at most loadedChunkCount chunks, and adds
+// about minRunBytes or the Pipeline's memory divided by runBytesDivisor.
+const (
+	loadedChunkCount = 16
+	minRunBytes      = 4 << 20
+	runBytesDivisor  = 8
+)
 
 // affectedRow is a `from` row whose contribution the current transaction can change.
 type affectedRow struct {
@@ -38,7 +43,8 @@ func (s *stage) applyJoinedChanges() {
 	slices.SortFunc(s.pending, func(a, b change.Change) int { return bytes.Compare(a.Key, b.Key) })
 	s.collectAffectedKeys()
 	s.pipeline.appliedChangeCount += len(s.affectedKeys)
-	s.applyAffectedRows()
+	s.applyRun(s.affectedKeys)
+	s.clearAffectedKeys()
 	if s.pipeline.err == nil {
 		s.visitPendingRows(tiered.MemoryOnly, s.writeRow)
 	}
@@ -67,25 +73,56 @@ func (s *stage) visitPendingRows(tiers tiered.Tiers, visit func(*rowtable.Cursor
 // evaluateLoadedRows adds the contribution of each stored `from` row.
 func (s *stage) evaluateLoadedRows() {
 	for row := range s.rows.All() {
-		if s.evaluator.MatchKey(row.Key) {
-			s.affectedKeys = append(s.affectedKeys, row.Key)
+		if !s.evaluator.MatchKey(row.Key) {
+			continue
+		} else if s.pipeline.disk != nil {
+			// The key would retain the copy of its value.
+			row.Key = slices.Clone(row.Key)
 		}
-		if len(s.affectedKeys) == loadedChunkCount*s.pipeline.ChunkLength {
-			s.applyAffectedRows()
-			if s.pipeline.offerSpill(); s.pipeline.err != nil {
+		if s.affectedKeys = append(s.affectedKeys, row.Key); len(s.affectedKeys) == loadedChunkCount*s.pipeline.ChunkLength {
+			if s.applyLoadedRows(); s.pipeline.err != nil {
 				return
 			}
 		}
 	}
-	s.applyAffectedRows()
+	s.applyLoadedRows()
 }
 
-func (s *stage) applyAffectedRows() {
-	if len(s.affectedKeys) <= s.pipeline.ChunkLength {
-		s.applyRows(s.affectedKeys)
-	} else {
-		s.applyChunks()
+// applyLoadedRows applies the affected rows in runs, and offers a spill after each.
+func (s *stage) applyLoadedRows() {
+	p := s.pipeline
+	for keys, runLength := s.affectedKeys, len(s.affectedKeys); len(keys) > 0 && p.err == nil; {
+		s.beginRun()
+		s.applyRun(keys[:min(runLength, len(keys))])
+		// The evaluations after the end of a run are wasted, so the next has about the same length.
+		if keys, runLength = keys[s.runRowCount:], s.runRowCount; !s.isRunComplete() {
+			runLength += 1 + runLength/4
+		}
+		s.applyChunk()
+		p.offerSpill()
 	}
+	s.clearAffectedKeys()
+}
+
+func (s *stage) beginRun() {
+	s.runRowCount, s.remainingRunBytes = 0, max(minRunBytes, s.pipeline.GetMemoryBytes()/runBytesDivisor)
+}
+
+// isRunComplete reports whether no further row may be applied. A transaction is one run of any size.
+func (s *stage) isRunComplete() bool {
+	return s.pipeline.err != nil || s.pipeline.isLoading && s.remainingRunBytes <= 0
+}
+
+// applyRun applies the rows at keys in order, until isRunComplete.
+func (s *stage) applyRun(keys [][]byte) {
+	if len(keys) <= s.pipeline.ChunkLength {
+		s.applyRows(keys)
+	} else {
+		s.applyChunks(keys)
+	}
+}
+
+func (s *stage) clearAffectedKeys() {
 	clear(s.affectedKeys)
 	s.affectedKeys = resetSlice(s.affectedKeys)
 }
@@ -95,7 +132,7 @@ func (s *stage) applyRows(keys [][]byte) {
 	worker := joinWorker{stage: s, evaluator: s.evaluator, contributions: s.scratch, joinedKeys: s.joinedKeys[:0]}
 	s.evaluator.SetRowsImmutable(true)
 	defer s.evaluator.SetRowsImmutable(false)
-	for i := 0; i < len(keys) && s.pipeline.err == nil; i++ {
+	for i := 0; i < len(keys) && !s.isRunComplete(); i++ {
 		row := worker.evaluateRow(keys[i])
 		if s.applyEvaluations(&row); len(worker.contributions) > maxChunkBytes {
 			s.finishChunk()
@@ -111,13 +148,13 @@ type evaluatedChunk struct {
 	remainingKeys [][]byte
 }
 
-// applyChunks applies the affected rows in order, while other goroutines evaluate the next chunks.
-func (s *stage) applyChunks() {
+// applyChunks applies the rows at runKeys in order, while other goroutines evaluate the next chunks.
+func (s *stage) applyChunks(runKeys [][]byte) {
 	var isAbandoned atomic.Bool
 	results := make(chan chan evaluatedChunk, threads.Expand()-1)
 	go func() {
 		defer close(results)
-		for keys := range slices.Chunk(s.affectedKeys, s.pipeline.ChunkLength) {
+		for keys := range slices.Chunk(runKeys, s.pipeline.ChunkLength) {
 			if isAbandoned.Load() {
 				return
 			}
@@ -128,10 +165,10 @@ func (s *stage) applyChunks() {
 	}()
 	for result := range results {
 		chunk := <-result
-		if isAbandoned.Store(s.pipeline.err != nil); s.pipeline.err != nil {
+		if isAbandoned.Store(s.isRunComplete()); s.isRunComplete() {
 			continue
 		}
-		for i := range chunk.rows {
+		for i := 0; i < len(chunk.rows) && !s.isRunComplete(); i++ {
 			s.applyEvaluations(&chunk.rows[i])
 		}
 		s.applyRows(chunk.remainingKeys)
@@ -140,6 +177,8 @@ func (s *stage) applyChunks() {
 }
 
 func (s *stage) applyEvaluations(row *affectedRow) {
+	s.runRowCount++
+	s.remainingRunBytes -= len(row.current.contribution) + len(row.current.joinedKeys)
 	s.reportError(row.key, row.current.rowError)
 	if !bytes.Equal(row.previous.joinedKeys, row.current.joinedKeys) {
 		s.dependents.replaceEntries(row.key, row.previous.joinedKeys, row.current.joinedKeys)

@@ -48,6 +48,8 @@ type stage struct {
 	mappedKey, joinedKeys []byte
 	orderedKeys           []byte
 	orderedWrites         orderedWriter
+	// runRowCount rows of the current run of a load are applied, and remainingRunBytes more may be added.
+	runRowCount, remainingRunBytes int
 	// lastDeletes is set in an ordered view.
 	lastDeletes *DeleteIndex
 }

@@ -32,8 +32,10 @@ var headerKey = []byte("header")
 
 // Disk holds the tables of one view in a storage.Store. One goroutine at a time may write.
 type Disk struct {
-	store       *storage.Store
-	memoryBytes int
+	// options have no sizes.
+	options     storage.Options
+	store       atomic.Pointer[storage.Store]
+	memoryBytes atomic.Int64
 	err         atomic.Pointer[error]
 	// pending holds the changes of the next segment.
 	pending change.Batch
@@ -41,28 +43,44 @@ type Disk struct {
 
 // OpenDisk opens or creates the Disk in directory. Its buffers and caches use up to memoryBytes.
 func OpenDisk(fileSystem vfs.FS, directory string, memoryBytes int, logger *slog.Logger) (*Disk, error) {
+	d := &Disk{options: storage.Options{FileSystem: fileSystem, Directory: directory, Logger: logger, TailBytes: 1}}
+	if err := d.openStore(memoryBytes); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// Resize reopens d with empty caches for memoryBytes. It must follow a Commit, and only WarmCache and the getters may
+// run meanwhile. An error stays in d.
+func (d *Disk) Resize(memoryBytes int) {
+	if d.recordError(d.Close()); d.GetError() == nil {
+		d.recordError(d.openStore(memoryBytes))
+	}
+}
+
+func (d *Disk) openStore(memoryBytes int) error {
 	// Two memtables can each reach twice their size.
 	memtableBytes := min(int64(memoryBytes)/10, maxMemtableBytes)
 	// The block cache must hold the filters and indexes of all tables, or each miss of a row reads hundreds of KiB.
 	cacheBytes := int64(memoryBytes) - 4*memtableBytes
 	blockCacheBytes := max(cacheBytes/8, min(cacheBytes/2, minBlockCacheBytes))
-	store, err := storage.Open(storage.Options{
-		FileSystem: fileSystem, Directory: directory, Logger: logger, MemtableBytes: memtableBytes,
-		BlockCacheBytes: blockCacheBytes, RowCacheBytes: cacheBytes - blockCacheBytes,
-		TailBytes: 1, LogRetentionBytes: 4 * memtableBytes,
-	})
-	if err != nil {
-		return nil, err
+	options := d.options
+	options.MemtableBytes, options.LogRetentionBytes = memtableBytes, 4*memtableBytes
+	options.BlockCacheBytes, options.RowCacheBytes = blockCacheBytes, cacheBytes-blockCacheBytes
+	store, err := storage.Open(options)
+	if err == nil {
+		d.store.Store(store)
+		d.memoryBytes.Store(int64(memoryBytes))
 	}
-	return &Disk{store: store, memoryBytes: memoryBytes}, nil
+	return err
 }
 
-// GetMemoryBytes returns the argument of OpenDisk, or zero for a nil d.
+// GetMemoryBytes returns the argument of OpenDisk or Resize, or zero for a nil d.
 func (d *Disk) GetMemoryBytes() int {
 	if d == nil {
 		return 0
 	}
-	return d.memoryBytes
+	return int(d.memoryBytes.Load())
 }
 
 // GetError returns the first error of any read or write. d may be nil.
@@ -72,7 +90,7 @@ func (d *Disk) GetError() error {
 	} else if err := d.err.Load(); err != nil {
 		return *err
 	}
-	return d.store.GetFailure()
+	return d.store.Load().GetFailure()
 }
 
 func (d *Disk) recordError(err error) {
@@ -83,7 +101,7 @@ func (d *Disk) recordError(err error) {
 
 // readValue returns a copy of the value of key, or nil.
 func (d *Disk) readValue(key []byte) []byte {
-	value, _, err := d.store.Get(key)
+	value, _, err := d.store.Load().Get(key)
 	if d.recordError(err); err != nil {
 		return nil
 	}
@@ -106,7 +124,7 @@ func (d *Disk) appendPending(key, value []byte) {
 	if value == nil {
 		kind = change.KindDelete
 	}
-	d.pending = d.pending.AppendFields(d.store.GetPosition()+1, keyspace.ComputeSlot(key), kind, key, value)
+	d.pending = d.pending.AppendFields(d.store.Load().GetPosition()+1, keyspace.ComputeSlot(key), kind, key, value)
 }
 
 // Commit ends the calls of WriteTo. A header, which describes the tables as they now are, makes them valid after a
@@ -114,9 +132,9 @@ func (d *Disk) appendPending(key, value []byte) {
 func (d *Disk) Commit(header []byte) error {
 	d.appendPending(headerKey, header)
 	// The store retains the segment, and counts its capacity.
-	position, changes := d.store.GetPosition(), append(change.Batch(nil), d.pending...)
+	position, changes := d.store.Load().GetPosition(), append(change.Batch(nil), d.pending...)
 	if d.pending = d.pending[:0]; d.GetError() == nil {
-		d.recordError(d.store.ApplySegment(change.Segment{From: position, Through: position + 1, Changes: changes}))
+		d.recordError(d.store.Load().ApplySegment(change.Segment{From: position, Through: position + 1, Changes: changes}))
 	}
 	if cap(d.pending) > 2*maxSegmentBytes {
 		d.pending = nil
@@ -125,7 +143,7 @@ func (d *Disk) Commit(header []byte) error {
 }
 
 // Sync makes every Commit durable.
-func (d *Disk) Sync() error { return d.store.Sync() }
+func (d *Disk) Sync() error { return d.store.Load().Sync() }
 
 // Close may be called more than once.
-func (d *Disk) Close() error { return d.store.Close() }
+func (d *Disk) Close() error { return d.store.Load().Close() }

@@ -108,7 +108,7 @@ func (r *Rows) All() iter.Seq[rowtable.Row] {
 			return
 		}
 		prefix := r.appendStoredKey(nil, nil)
-		disk.recordError(disk.store.ScanPrefix(prefix, func(key, stored []byte, _ freshness.CommitIndex) bool {
+		disk.recordError(disk.store.Load().ScanPrefix(prefix, func(key, stored []byte, _ freshness.CommitIndex) bool {
 			key = key[len(prefix):]
 			copied := slices.Concat(key, stored)
 			return memory.Get(key).Version != 0 || yield(decodeRow(copied[:len(key):len(key)], copied[len(key):]))
@@ -155,16 +155,16 @@ func (r *Rows) SetDisk(disk *Disk) {
 func (d *Disk) WarmCache(ctx context.Context) {
 	var keys [][]byte
 	var keyBytes []byte
-	remainingBytes := d.memoryBytes / 2
+	store, remainingBytes := d.store.Load(), d.GetMemoryBytes()/2
 	// The next read of the view finds any failure of the store.
-	_ = d.store.ScanPrefix([]byte{rowsMarker}, func(key, value []byte, _ freshness.CommitIndex) bool {
+	_ = store.ScanPrefix([]byte{rowsMarker}, func(key, value []byte, _ freshness.CommitIndex) bool {
 		keyBytes = append(keyBytes, key...)
 		keys = append(keys, keyBytes[len(keyBytes)-len(key):])
 		remainingBytes -= cachedRowBytes + len(key) + len(value)
 		if len(keys) < warmedBatchLength {
 			return true
 		}
-		_, err := d.store.ReadRows(keys, func(int, []byte, freshness.CommitIndex) {})
+		_, err := store.ReadRows(keys, func(int, []byte, freshness.CommitIndex) {})
 		keys, keyBytes = keys[:0], keyBytes[:0]
 		return err == nil && remainingBytes > 0 && ctx.Err() == nil
 	})
@@ -192,7 +192,7 @@ func (p *Prefetcher) AddKey(table *Rows, key []byte, tiers Tiers) rowtable.Hash 
 // Flush loads the scheduled rows.
 func (p *Prefetcher) Flush() {
 	if p.rows.Flush(); len(p.storedKeys) > 1 {
-		_, err := p.disk.store.ReadRows(p.storedKeys, func(int, []byte, freshness.CommitIndex) {})
+		_, err := p.disk.store.Load().ReadRows(p.storedKeys, func(int, []byte, freshness.CommitIndex) {})
 		p.disk.recordError(err)
 	}
 	p.keyBytes, p.storedKeys = p.keyBytes[:0], p.storedKeys[:0]

@@ -96,7 +96,7 @@ func (s *Sorted) Scan(bounds keyspace.Bounds, visit func(key, value []byte) bool
 		stored := keyspace.Bounds{
 			Lower: slices.Concat(prefix, bounds.Lower), Upper: slices.Concat(prefix, bounds.Upper), IsReverse: bounds.IsReverse,
 		}
-		_, err := s.disk.store.ScanOrdered(stored, nil, func(key, value []byte, _ freshness.CommitIndex) bool {
+		_, err := s.disk.store.Load().ScanOrdered(stored, nil, func(key, value []byte, _ freshness.CommitIndex) bool {
 			var isReplaced bool
 			isReplaced, needsMore = visitRecent(key[len(prefix):])
 			needsMore = needsMore && (isReplaced || visit(key[len(prefix):], value))
@@ -121,7 +121,7 @@ func (s *Sorted) ScanAll(visit func(key []byte) bool) {
 		return
 	}
 	prefix := s.appendStoredPrefix(nil, nil)
-	s.disk.recordError(s.disk.store.ScanPrefix(prefix, func(key, _ []byte, _ freshness.CommitIndex) bool {
+	s.disk.recordError(s.disk.store.Load().ScanPrefix(prefix, func(key, _ []byte, _ freshness.CommitIndex) bool {
 		recent := s.memory.Iterate(keyspace.Bounds{Lower: key[len(prefix):]})
 		recentKey, _ := recent.ReadNext()
 		return bytes.Equal(recentKey, key[len(prefix):]) || visit(key[len(prefix):])
