@@ -14,4 +14,4 @@ A leader at a third of its speed misses no heartbeat, so it stayed, and the writ
 Members that are all slow report equal delays, so nothing moves. If leading is what saturates a member, each successor would hand over in turn. Such a member is fast again
 two seconds later, unlike one on a slow machine, and then reports its delay as a leader for a minute or more.
 
-A slow disk is not covered: the other members form a quorum without the leader's, and a stall of 2 s already transfers.
+A slow disk was left out, because the other members form a quorum without the leader's. That was wrong: the reply waits for the leader's own sync. [The lag](caught-up-members.md) now covers it.

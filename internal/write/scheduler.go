@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -76,12 +77,15 @@ type scheduler struct {
 	encodedBatch []byte
 	// startedCost is that of the attempts inside the Database.
 	startedCost int
+	// frameTimes has the arrival of each sender's last frame, by its name.
+	frameTimes map[string]clock.Time
 }
 
-// RegisterService serves wire.ServiceCommit from database.
-func RegisterService(env *environment.Environment, database Database) {
+// RegisterService serves wire.ServiceCommit from database. countSenders returns the number of caches and gateways
+// whose link works, which they ping also while it is idle.
+func RegisterService(env *environment.Environment, database Database) (countSenders func() int) {
 	now := env.Clock.Now()
-	s := &scheduler{env: env, database: database, clock: leaderClock{senders: map[string]senderClock{}}}
+	s := &scheduler{env: env, database: database, clock: leaderClock{senders: map[string]senderClock{}}, frameTimes: map[string]clock.Time{}}
 	s.held = newHoldQueue(&s.queues, now)
 	for lane, queue := range laneSettings {
 		queue.limit, queue.allowedRate, queue.reports = queue.minLimit, maxRate, map[uint64]delayReport{}
@@ -91,6 +95,15 @@ func RegisterService(env *environment.Environment, database Database) {
 	s.timer = time.AfterFunc(time.Hour, func() { s.receiveFrame("", attemptsHeader{}, nil) })
 	s.timer.Stop()
 	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) { serveDownlink(env, conn, s) })
+	return s.countSenders
+}
+
+func (s *scheduler) countSenders() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.env.Clock.Now()
+	maps.DeleteFunc(s.frameTimes, func(_ string, arrivedAt clock.Time) bool { return now.Sub(arrivedAt) > pingTimeout })
+	return len(s.frameTimes)
 }
 
 func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {
@@ -132,6 +145,10 @@ func (s *scheduler) correctForFreeze(duration time.Duration) {
 func (s *scheduler) receiveFrame(senderName string, header attemptsHeader, attempts []attempt) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// A sender that receives nothing still sends the first frame of each connection, which echoes no reply.
+	if header.echo != 0 {
+		s.frameTimes[senderName] = s.env.Clock.Now()
+	}
 	if duration := s.clock.detectFreeze(senderName, &header, s.env.Clock.Now()); duration > 0 {
 		s.correctForFreeze(duration)
 	}

@@ -61,7 +61,7 @@ or a ping of its route that gets no frame for a round trip plus 250 ms, unless t
 
 A follower campaigns 50 ms after the leader's connection closes, or after 425 ms of silence. Each further member waits 125 ms
 longer, and pre-vote keeps a wrong guess from disturbing a working leader. Gateways are connected to every member, so a new leader
-announces itself within one network delay. A leader hands over when its disk stalls for 2 s, when the topology no longer lists it,
+announces itself within one network delay. A leader hands over [for its lag or a lack of clients](../caught-up-members.md), when the topology no longer lists it,
 and before it stops on `SIGTERM`, `SIGINT` or a requested restart, which it delays by at most 1 s. It also hands over after 3 s in which its timers were three times as late as another member's, plus 2 ms.
 A member that was slow only while it led does not take over in that way for a minute, doubling up to 30.
 

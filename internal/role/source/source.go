@@ -56,7 +56,10 @@ func NewWithDatabase(env *environment.Environment, database Database) *Source {
 	publisher := streaming.NewPublisher(env, s.FindFeed)
 	publisher.BypassLimiter = newBypassLimiter(env)
 	serving.RegisterReadService(env, publisher, nil)
-	write.RegisterService(env, database)
+	countSenders := write.RegisterService(env, database)
+	if member := s.GetEmbeddedDatabase(); member != nil {
+		member.SetClientCounter(countSenders)
+	}
 	return s
 }
 
@@ -89,6 +92,10 @@ func (s *Source) GetStatus() environment.Status {
 	leadership, _ := s.database.WatchLeadership()
 	details["is_leader"] = leadership.IsLeader
 	waitingFor := s.database.GetWaitingFor()
+	// Such a member still serves what it has, but no other member may be stopped on its account.
+	if member := s.GetEmbeddedDatabase(); waitingFor == "" && member != nil && member.IsBehind() {
+		waitingFor = "the committed log entries, which it receives, syncs or applies too slowly"
+	}
 	if waitingFor != "" {
 		details["waiting_for"] = waitingFor
 	}

@@ -48,9 +48,12 @@ type electionState struct {
 	commitHint raftlog.Position
 }
 
-// computeStaggerTicks returns the delay of this member after the first candidate.
+// computeStaggerTicks returns the delay of this member after the first candidate. One that is behind follows all others.
 func (n *Node) computeStaggerTicks() int {
 	ticks := 0
+	if n.IsBehind() {
+		ticks = staggerTicks * n.membership.countVoters()
+	}
 	for _, other := range n.membership.Members {
 		if !other.IsLearner && other.Name < n.env.Self.Name && other.id != n.election.formerLeader {
 			ticks += staggerTicks
@@ -76,6 +79,9 @@ func (n *Node) extendLease(leader uint64) {
 func (n *Node) observeLeaderMessage(message *raftpb.Message) {
 	if state := n.raft.BasicStatus(); state.Lead == message.GetFrom() && state.GetTerm() == message.GetTerm() {
 		n.extendLease(state.Lead)
+		if message.GetType() == raftpb.MsgHeartbeat {
+			n.lag.leaderCommitIndex = message.GetIndex()
+		}
 	}
 }
 

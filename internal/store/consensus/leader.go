@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -12,14 +13,12 @@ import (
 
 const (
 	// responsiveTicks is how long a member counts as responsive after its last message.
-	responsiveTicks = 40
-	// maxWriteTicks is how long a leader waits for its own disk before it transfers the leadership.
-	maxWriteTicks           = 80
+	responsiveTicks         = 40
 	nonceRetryTicks         = 40
 	membershipIntervalTicks = 10
-	// maxCatchUpTicks is how long a learner may take for the entries that were committed when it had all earlier
-	// ones. It exceeds the longest round trip.
-	maxCatchUpTicks = 60
+	// A member that has failed to take over is not tried again for transferRetryTicks, which double with each failure.
+	transferRetryTicks  = 200
+	maxTransferDoubling = 6
 	// maxHandOverDuration is the time after which raft gives up a transfer of the leadership.
 	maxHandOverDuration = checkQuorumTicks * tickInterval
 )
@@ -32,11 +31,12 @@ type leadershipState struct {
 	startTick            int
 	unconfirmedReadCount int
 	followers            map[uint64]*followerState
-	// previousCommitIndex is the commit index at the last membership check.
-	previousCommitIndex uint64
+	// topologyIndex is the commit index at the first membership check with topologyVersion, or zero before any.
+	topologyVersion, topologyIndex uint64
 	// membershipIndex is that of the last membership entry that this leader proposed.
 	membershipIndex uint64
-	slowScore       int
+	// slowScore rises with the scheduling delay, and handicapScore with the lag or a lack of clients.
+	slowScore, handicapScore int
 	// expectsProposal is the result of OnCommit, until the messages of that commit are handled.
 	expectsProposal bool
 }
@@ -46,9 +46,10 @@ type followerState struct {
 	responsiveEndTick int
 	// isTrusted says that its last message came from a process that has recovered and is still connected.
 	isTrusted bool
-	// A learner has had to reach catchUpIndex since catchUpTick.
-	catchUpIndex uint64
-	catchUpTick  int
+	// matchMeter times its acknowledgements.
+	matchMeter lagMeter
+	// transferCount transfers to it have started in this term. The last one has a backoff until transferRetryTick.
+	transferCount, transferRetryTick int
 	// nonce was last proposed at nonceIndex and nonceTick.
 	nonce, nonceIndex uint64
 	nonceTick         int
@@ -59,8 +60,9 @@ type followerState struct {
 	entriesIndex uint64
 	repeatTick   int
 	// These are from its last heartbeat response.
-	schedulingDelay, bulkPause time.Duration
-	hasSchedulingDelay         bool
+	schedulingDelay, bulkPause                   time.Duration
+	peakLagTicks, clientCount                    int
+	hasSchedulingDelay, hasClientCount, isBehind bool
 }
 
 func (n *Node) getLeadership() *leadershipState {
@@ -129,12 +131,12 @@ func (n *Node) isHealthy(id uint64) bool {
 	return id == n.id || n.isResponsive(id) && n.getFollower(id).isTrusted
 }
 
-// ListUnhealthyVoters returns the voters that do not answer or have not recovered. It returns ErrNotLeader
+// ListUnhealthyVoters returns the voters that do not answer, or have not recovered or caught up. It returns ErrNotLeader
 // unless this member has led for long enough to know.
 func (n *Node) ListUnhealthyVoters() (names []string, err error) {
 	err = n.callLoop(func() error {
-		names = slices.DeleteFunc(n.membership.listNames(false), func(name string) bool { return n.isHealthy(computeMemberID(name)) })
-		if n.raft.BasicStatus().RaftState != raft.StateLeader || len(names) > 0 && n.tickCount < n.getLeadership().startTick+responsiveTicks {
+		names = slices.DeleteFunc(n.membership.listNames(false), func(name string) bool { return n.isCaughtUp(computeMemberID(name)) })
+		if n.raft.BasicStatus().RaftState != raft.StateLeader || len(names) > 0 && n.tickCount < n.getLeadership().startTick+maxCatchUpTicks {
 			return ErrNotLeader
 		}
 		return nil
@@ -142,15 +144,11 @@ func (n *Node) ListUnhealthyVoters() (names []string, err error) {
 	return names, err
 }
 
-// checkPromotion reports whether a learner keeps up with the commits. It also needs a response since the
-// previous membership check, at which commitIndex was committed, because a voter that has stopped can cost the majority.
-func (n *Node) checkPromotion(id, commitIndex uint64) bool {
-	learner, matchIndex := n.getFollower(id), n.getProgress(id).Match
-	if learner.catchUpIndex == 0 || matchIndex >= learner.catchUpIndex && n.tickCount-learner.catchUpTick > maxCatchUpTicks {
-		learner.catchUpIndex, learner.catchUpTick = commitIndex, n.tickCount-membershipIntervalTicks
-	}
-	responseTick := learner.responsiveEndTick - responsiveTicks
-	return n.isHealthy(id) && n.tickCount-responseTick < membershipIntervalTicks && matchIndex >= learner.catchUpIndex
+// checkPromotion reports whether a learner has caught up. It also needs a response since the previous membership
+// check, because a voter that has stopped can cost the majority.
+func (n *Node) checkPromotion(id uint64) bool {
+	responseTick := n.getFollower(id).responsiveEndTick - responsiveTicks
+	return n.isCaughtUp(id) && n.tickCount-responseTick < membershipIntervalTicks
 }
 
 func (n *Node) getProgress(id uint64) (found tracker.Progress) {
@@ -170,42 +168,46 @@ func (n *Node) tickLeader() {
 	if n.tickCount%membershipIntervalTicks != 0 || n.raft.BasicStatus().RaftState != raft.StateLeader {
 		return
 	}
-	if n.writes.isBusy && n.tickCount-n.writes.startTick > maxWriteTicks {
-		n.transferLeadership(n.membership.listNames(false))
-		return
+	if n.checkHandicap(); n.raft.BasicStatus().LeadTransferee == raft.None {
+		n.reconcileMembership()
 	}
-	n.reconcileMembership()
 }
 
-// transferLeadership picks the healthy voter with the longest log among names, and reports whether
-// there is one.
+// transferLeadership reports whether a transfer is under way. Among the voters of names that have caught up, it picks
+// the one with the fewest failed transfers, and then the longest log.
 func (n *Node) transferLeadership(names []string) bool {
-	var successor, successorMatchIndex uint64
+	if n.raft.BasicStatus().LeadTransferee != raft.None {
+		return true
+	}
+	var candidateIDs []uint64
 	for _, name := range names {
-		voter, isMember := n.membership.findMember(name)
-		if !isMember || voter.IsLearner || voter.id == n.id || !n.isHealthy(voter.id) {
-			continue
-		}
-		if matchIndex := n.getProgress(voter.id).Match; matchIndex > successorMatchIndex {
-			successor, successorMatchIndex = voter.id, matchIndex
+		if id := computeMemberID(name); id != n.id && n.membership.hasVoter(name) && n.isCaughtUp(id) {
+			candidateIDs = append(candidateIDs, id)
 		}
 	}
-	if successor != raft.None {
-		n.raft.TransferLeader(successor)
+	if len(candidateIDs) == 0 {
+		return false
 	}
-	return successor != raft.None
+	id := slices.MinFunc(candidateIDs, func(a, b uint64) int {
+		return cmp.Or(n.getFollower(a).transferCount-n.getFollower(b).transferCount,
+			cmp.Compare(n.getProgress(b).Match, n.getProgress(a).Match))
+	})
+	successor := n.getFollower(id)
+	successor.transferRetryTick = n.tickCount + transferRetryTicks<<min(successor.transferCount, maxTransferDoubling)
+	successor.transferCount++
+	n.raft.TransferLeader(id)
+	return true
 }
 
 // HandOver transfers the leadership, if this member has it, before a planned stop. It returns once
-// another member leads, no healthy voter can take over, ctx ends, or maxHandOverDuration has passed.
+// another member leads, no voter that has caught up can take over, ctx ends, or maxHandOverDuration has passed.
 func (n *Node) HandOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxHandOverDuration)
 	defer cancel()
 	var hasSuccessor bool
 	_ = n.callLoop(func() error {
-		state := n.raft.BasicStatus()
-		hasSuccessor = state.RaftState == raft.StateLeader &&
-			(state.LeadTransferee != raft.None || n.transferLeadership(listSourceNames(n.env.Topology.Load())))
+		hasSuccessor = n.raft.BasicStatus().RaftState == raft.StateLeader &&
+			n.transferLeadership(listSourceNames(n.env.Topology.Load()))
 		return nil
 	})
 	// The successor may need this member's vote.

@@ -60,6 +60,10 @@ func (n *Node) processPendingWork() {
 func (n *Node) handleTick() {
 	n.transport.updatePeers(n.env.Topology.Load(), n.membership)
 	n.tickRecovery()
+	n.tickLag()
+	if n.CountClients != nil && n.tickCount%membershipIntervalTicks == 0 {
+		n.clientCount = n.CountClients()
+	}
 	if n.raft.BasicStatus().RaftState == raft.StateLeader {
 		n.tickLeader()
 	} else {
@@ -129,6 +133,7 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 		n.observeOwnVote(message)
 	case raftpb.MsgHeartbeat:
 		n.attachCommitTerm(message)
+		n.attachCommitIndex(message)
 	case raftpb.MsgAppResp:
 		n.attachTrust(message)
 	case raftpb.MsgHeartbeatResp:

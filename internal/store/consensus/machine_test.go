@@ -71,6 +71,8 @@ type listMachine struct {
 	restoreCount int
 	// chunkDelay is the duration of each read of a snapshot.
 	chunkDelay atomic.Int64
+	// applyDelay is the duration of each Apply.
+	applyDelay atomic.Int64
 }
 
 const machinePath = "/state"
@@ -161,6 +163,7 @@ func (m *listMachine) Contradicts(point freshness.LineagePoint) bool {
 }
 
 func (m *listMachine) Apply(entries []Entry) error {
+	time.Sleep(time.Duration(m.applyDelay.Load()))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, entry := range entries {

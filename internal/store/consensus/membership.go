@@ -214,9 +214,11 @@ func (n *Node) applyMembershipEntry(entry *raftpb.Entry) error {
 func (n *Node) reconcileMembership() {
 	n.processReady()
 	state, leadership, placement := n.raft.BasicStatus(), n.getLeadership(), n.env.Topology.Load()
-	caughtUpIndex := leadership.previousCommitIndex
-	leadership.previousCommitIndex = state.GetCommit()
-	if n.applied.Term != state.GetTerm() || caughtUpIndex == 0 || placement.Version < n.membership.TopologyVersion ||
+	isFirstCheck := leadership.topologyIndex == 0
+	if isFirstCheck || leadership.topologyVersion != placement.Version {
+		leadership.topologyVersion, leadership.topologyIndex = placement.Version, state.GetCommit()
+	}
+	if n.applied.Term != state.GetTerm() || isFirstCheck || placement.Version < n.membership.TopologyVersion ||
 		leadership.membershipIndex > n.applied.Index {
 		return
 	}
@@ -224,7 +226,7 @@ func (n *Node) reconcileMembership() {
 	if sourceNames := listSourceNames(placement); !slices.Contains(sourceNames, n.env.Self.Name) && n.transferLeadership(sourceNames) {
 		return
 	}
-	if next := n.planMembership(placement, caughtUpIndex); next != nil {
+	if next := n.planMembership(placement); next != nil {
 		n.proposeMembership(next)
 	}
 }
@@ -282,9 +284,9 @@ func (n *Node) proposeMembership(next *membership) {
 }
 
 // planMembership returns the next membership, or nil. It adds a node as a learner, promotes it once it
-// has recovered and keeps up, and only then removes voters. A healthy majority must remain.
+// has recovered and keeps up, and only then removes voters. A healthy majority must remain, which must have caught up for a removal.
 // A voter becomes a learner first, whose report every recovery still needs. A leader is removed by its successor.
-func (n *Node) planMembership(placement *topology.Map, caughtUpIndex uint64) *membership {
+func (n *Node) planMembership(placement *topology.Map) *membership {
 	sourceNames := listSourceNames(placement)
 	for _, node := range listSources(placement) {
 		if _, isMember := n.membership.findMember(node.Name); !isMember && !n.membership.IsStandalone {
@@ -294,29 +296,35 @@ func (n *Node) planMembership(placement *topology.Map, caughtUpIndex uint64) *me
 	hasLearners := n.membership.countVoters() < len(n.membership.Members)
 	for _, current := range n.membership.Members {
 		var next *membership
+		isCounted := n.isHealthy
 		switch isListed := slices.Contains(sourceNames, current.Name); {
 		case current.IsLeaving || !isListed && current.IsLearner:
 			next = n.membership.buildSuccessor(placement.Version, current.Name)
-		case current.IsLearner && n.checkPromotion(current.id, caughtUpIndex):
+		case current.IsLearner && n.checkPromotion(current.id):
 			current.IsLearner = false
 			next = n.membership.buildSuccessor(placement.Version, current.Name, current)
 		case !isListed && !hasLearners:
-			current.IsLearner, current.IsLeaving = true, true
+			current.IsLearner, current.IsLeaving, isCounted = true, true, n.canReplaceVoter
 			next = n.membership.buildSuccessor(placement.Version, current.Name, current)
 		}
-		if next != nil && current.id != n.id && n.hasHealthyMajority(next) {
+		if next != nil && current.id != n.id && next.hasMajority(isCounted) {
 			return next
 		}
 	}
 	return nil
 }
 
-func (n *Node) hasHealthyMajority(members *membership) bool {
-	healthyCount := 0
-	for _, voter := range members.Members {
-		if !voter.IsLearner && n.isHealthy(voter.id) {
-			healthyCount++
+// canReplaceVoter also needs the entries up to the topology, which are the first to reveal a stall in an idle group.
+func (n *Node) canReplaceVoter(id uint64) bool {
+	return id == n.id || n.isCaughtUp(id) && n.getProgress(id).Match >= n.getLeadership().topologyIndex
+}
+
+func (m *membership) hasMajority(isCounted func(id uint64) bool) bool {
+	count := 0
+	for _, voter := range m.Members {
+		if !voter.IsLearner && isCounted(voter.id) {
+			count++
 		}
 	}
-	return healthyCount > members.countVoters()/2
+	return count > m.countVoters()/2
 }

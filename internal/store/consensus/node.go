@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -63,6 +64,8 @@ type Node struct {
 	// OnCommit, if set before Run, is called when a response lets this leader commit an entry. It must not block. If
 	// it reports that a Propose follows at once, the followers learn of the commit from that entry.
 	OnCommit func() (isProposing bool)
+	// CountClients, if set before Run, returns the number of nodes that could send proposals to this member. It must not block.
+	CountClients func() int
 
 	env    *environment.Environment
 	limits limits
@@ -78,6 +81,7 @@ type Node struct {
 	evidence  *raftlog.EvidenceFile
 
 	appendTimes appendTimes
+	isBehind    atomic.Bool
 
 	// events run on the loop goroutine.
 	events chan func()
@@ -97,6 +101,9 @@ type Node struct {
 	acknowledgementTick int
 	delaySampler        delaySampler
 	delayMeter          delayMeter
+	lag                 lagState
+	// clientCount is a recent result of CountClients.
+	clientCount int
 	// membership is the one that raft uses.
 	membership *membership
 	// applied is the last entry that the state machine has finished.

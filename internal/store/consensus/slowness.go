@@ -30,6 +30,26 @@ const (
 	maxLeadBackoff = 30 * time.Minute
 )
 
+// A leader also hands over for a handicap: a much higher lag than another member's, or far fewer clients
+// (journal/caught-up-members.md).
+const (
+	// A lag is high above slowDelayFactor times another plus highLagMarginTicks.
+	highLagMarginTicks = 20
+	// A membership check with a handicap adds 1 to a leader's score, and any other subtracts 1.
+	handicapHandOverScore = 12
+	// Above maxLeaderLagTicks every write times out, so the leader waits for no score and no backoff.
+	maxLeaderLagTicks = 80
+)
+
+func isHigherLag(ticks, otherTicks int) bool {
+	return ticks > slowDelayFactor*otherTicks+highLagMarginTicks
+}
+
+// hasFewerClients reports whether count is at least a quarter below otherCount.
+func hasFewerClients(count, otherCount int) bool {
+	return count < otherCount && 4*count <= 3*otherCount
+}
+
 func isSlower(delay, other time.Duration) bool { return delay > slowDelayFactor*other+slowDelayMargin }
 
 // delayMeter measures the scheduling delay. It is a pure state machine.
@@ -120,15 +140,23 @@ func (n *Node) takeDelaySample() {
 	}
 }
 
-// attachLoad uses two fields that raft leaves empty in a heartbeat response, and that earlier releases ignore.
+// attachLoad uses fields that raft leaves empty in a heartbeat response, and that earlier releases ignore.
 func (n *Node) attachLoad(response *raftpb.Message) {
 	response.RejectHint = new(uint64(n.delayMeter.computeReport()))
 	response.LogTerm = new(uint64(n.env.WriteDelay.GetOwnBulkPause()))
+	// As with the delay, a member that was slow because it led must not take over again at once.
+	peakLagTicks := n.lag.getPeakTicks()
+	if n.tickCount < n.lag.backoffEndTick {
+		peakLagTicks = max(peakLagTicks, n.lag.handOverLagTicks)
+	}
+	response.Index, response.Commit, response.Reject = new(uint64(peakLagTicks)), new(uint64(n.clientCount)), new(n.IsBehind())
 }
 
 func (f *followerState) recordLoad(response *raftpb.Message) {
 	f.schedulingDelay, f.hasSchedulingDelay = time.Duration(response.GetRejectHint()), response.RejectHint != nil
 	f.bulkPause = time.Duration(response.GetLogTerm())
+	f.peakLagTicks, f.isBehind = int(response.GetIndex()), response.GetReject()
+	f.clientCount, f.hasClientCount = int(response.GetCommit()), response.Commit != nil
 }
 
 // publishBulkPause makes bulk transactions yield to the compactions of every healthy member.
@@ -142,15 +170,52 @@ func (n *Node) publishBulkPause() {
 	n.env.WriteDelay.SetMembersBulkPause(longest)
 }
 
+// listSuccessors returns the listed members that have caught up and satisfy isBetter. It returns none during a transfer.
+func (n *Node) listSuccessors(isBetter func(*followerState) bool) []string {
+	if n.raft.BasicStatus().LeadTransferee != raft.None {
+		return nil
+	}
+	return slices.DeleteFunc(listSourceNames(n.env.Topology.Load()), func(name string) bool {
+		id := computeMemberID(name)
+		return id == n.id || !n.isCaughtUp(id) || !isBetter(n.getFollower(id))
+	})
+}
+
+// isSuitable reports whether follower has no backoff, and no handicap for which it would hand back.
+func (n *Node) isSuitable(follower *followerState) bool {
+	return n.tickCount >= follower.transferRetryTick && !isHigherLag(follower.peakLagTicks, n.lag.getPeakTicks()) &&
+		(!follower.hasClientCount || !hasFewerClients(follower.clientCount, n.clientCount))
+}
+
+// checkHandicap ignores the duration of the leader's own sync. If that delays the commit index, the quorum
+// needs its disk under any leader.
+func (n *Node) checkHandicap() {
+	leadership, lagTicks := n.getLeadership(), n.lag.meter.lagTicks
+	isStalled := lagTicks > maxLeaderLagTicks
+	names := n.listSuccessors(func(follower *followerState) bool {
+		hasLowerLag := isHigherLag(lagTicks, follower.peakLagTicks)
+		return hasLowerLag && isStalled || (hasLowerLag || hasFewerClients(n.clientCount, follower.clientCount)) && n.isSuitable(follower)
+	})
+	if len(names) == 0 {
+		leadership.handicapScore = max(0, leadership.handicapScore-1)
+	} else if leadership.handicapScore++; isStalled || leadership.handicapScore >= handicapHandOverScore {
+		if leadership.handicapScore = 0; n.transferLeadership(names) {
+			n.env.Logger.Warn("the leader has a higher lag or fewer clients than another member, and hands over",
+				"lag", time.Duration(lagTicks)*tickInterval, "client_count", n.clientCount)
+			n.lag.handOverLagTicks = min(lagTicks, maxLeaderLagTicks)
+			n.lag.backoffEndTick = n.tickCount + int(minLeadBackoff/tickInterval)
+		}
+	}
+}
+
 // checkSlowness follows each window of the delayMeter.
 func (n *Node) checkSlowness() {
 	if n.raft.BasicStatus().RaftState != raft.StateLeader {
 		return
 	}
 	leadership, delay := n.getLeadership(), n.delayMeter.delays[0]
-	fasterNames := slices.DeleteFunc(listSourceNames(n.env.Topology.Load()), func(name string) bool {
-		follower := leadership.followers[computeMemberID(name)]
-		return follower == nil || !follower.hasSchedulingDelay || !isSlower(delay, follower.schedulingDelay)
+	fasterNames := n.listSuccessors(func(follower *followerState) bool {
+		return follower.hasSchedulingDelay && isSlower(delay, follower.schedulingDelay) && n.isSuitable(follower)
 	})
 	if len(fasterNames) == 0 {
 		leadership.slowScore = max(0, leadership.slowScore-1)

@@ -98,6 +98,12 @@ func (d *Database) Run(ctx context.Context) error {
 // HandOver passes the leadership to another member, if this one has it.
 func (d *Database) HandOver(ctx context.Context) { d.node.HandOver(ctx) }
 
+// SetClientCounter sets consensus.Node.CountClients. It must precede Run.
+func (d *Database) SetClientCounter(countClients func() int) { d.node.CountClients = countClients }
+
+// IsBehind is consensus.Node.IsBehind.
+func (d *Database) IsBehind() bool { return d.node.IsBehind() }
+
 // WatchLeadership implements write.Database.
 func (d *Database) WatchLeadership() (write.Leadership, <-chan struct{}) {
 	status, changed := d.node.WatchStatus()
