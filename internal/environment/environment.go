@@ -48,7 +48,8 @@ type Environment struct {
 	Admission  admission.Controller
 	WriteDelay WriteDelay
 	// ApplyQueues tells subscribers whether a lag is this node's own.
-	ApplyQueues stream.ApplyQueues
+	ApplyQueues    stream.ApplyQueues
+	DecodeFailures stream.DecodeFailures
 
 	FileSystem    vfs.FS
 	DataDirectory string

@@ -111,6 +111,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	f.receivedPosition.Store(uint64(f.Tracker.Load().Position))
 	f.hasAge, f.upstreamClocks = f.Tracker.Load().Newest.Moment != freshness.UnknownMoment, map[string]*upstreamClock{}
 	defer f.host.ApplyQueues.addQueue(f.queue)()
+	defer f.host.DecodeFailures.clearFailure(f)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.applyEvents(groupCtx) })
 	s := supervisor{Follower: f, selector: selector{self: f.host.Self, resetMode: f.Request.Reset},

@@ -46,9 +46,10 @@ type Host struct {
 
 	// Self has the region and the role by which upstreams are selected.
 	Self topology.Node
-	// Validity, SavedWatermarks and ApplyQueues are shared by the streams of the process.
+	// Validity, SavedWatermarks, ApplyQueues and DecodeFailures are shared by the streams of the process.
 	Validity        *Validity
 	ApplyQueues     *ApplyQueues
+	DecodeFailures  *DecodeFailures
 	SavedWatermarks *SavedWatermarks
 	Logger          *slog.Logger
 	// Topology makes the Follower list its candidates whenever it changes, and not only once a second.
@@ -75,7 +76,7 @@ var errNoSpoolFile = errors.New("the changes during the snapshot exceed the spoo
 
 func (h *Host) applyDefaults() {
 	h.Validity, h.SavedWatermarks = cmp.Or(h.Validity, &Validity{}), cmp.Or(h.SavedWatermarks, &SavedWatermarks{})
-	h.ApplyQueues = cmp.Or(h.ApplyQueues, &ApplyQueues{})
+	h.ApplyQueues, h.DecodeFailures = cmp.Or(h.ApplyQueues, &ApplyQueues{}), cmp.Or(h.DecodeFailures, &DecodeFailures{})
 	h.Logger = cmp.Or(h.Logger, slog.New(slog.DiscardHandler))
 	h.Topology = cmp.Or(h.Topology, watch.NewValue[*topology.Map](nil))
 	h.InjectedLag = cmp.Or(h.InjectedLag, watch.NewValue(time.Duration(0)))

@@ -195,7 +195,9 @@ func (s *subscription) receiveFrame() error {
 		return err
 	}
 	reported := received.watermark
-	reported.Moment = reported.Moment.GetNominal()
+	if reported.Moment = reported.Moment.GetNominal(); reported.Moment != freshness.UnknownMoment {
+		s.host.DecodeFailures.clearFailure(s.Follower)
+	}
 	s.recordAdvance(received.segment.Through, reported, now)
 	if received.kind == kindResetBegin {
 		s.spool = &spool{createFile: s.host.CreateSpoolFile,

@@ -214,6 +214,7 @@ func (s *supervisor) failSubscription(cause error) {
 	}
 	s.host.Logger.Log(context.Background(), level, "subscription ended", "dataset", s.Request.Dataset,
 		"upstream", failed.Node.Name, "error", cause)
+	s.host.DecodeFailures.recordFailure(s.Follower, failed.Node.Name, cause)
 	s.selector.recordFailure(cause, time.Now())
 }
 
@@ -223,7 +224,9 @@ func (s *supervisor) pollCandidate(ctx context.Context, polled *observation, can
 	status, err := FetchStatus(callCtx, s.host.Clock, s.host.Dialer.GetCaller(candidate), new(s.buildRequest()))
 	var failure *string
 	if err != nil {
-		failure = new(err.Error())
+		if failure = new(err.Error()); s.GetUpstream() == nil {
+			s.host.DecodeFailures.recordFailure(s.Follower, candidate.Name, err)
+		}
 	}
 	if revoking, isRevoking := errors.AsType[revokingError](err); isRevoking {
 		s.applyRevokingError(revoking)

@@ -299,7 +299,7 @@ func (f *Fleet) SplitShard(ctx context.Context, shard keyspace.SlotRange) error 
 				continue
 			}
 			f.printLine("splitting the slots %s among the nodes with role %s of region %s", shard, role, region)
-			if err := f.Apply(ctx, settings.Change{Topology: next}); err != nil {
+			if err := f.applySplitStep(ctx, next, shard); err != nil {
 				return err
 			}
 			changed := next.SelectNodes(func(member *topology.Node) bool {
@@ -309,6 +309,32 @@ func (f *Fleet) SplitShard(ctx context.Context, shard keyspace.SlotRange) error 
 				return fmt.Errorf("the split has stopped; run it again once these nodes are ready:\n%s", formatPendingNodes(pendingNodes))
 			}
 		}
+	}
+	if pendingNodes := WaitForConfirmation(ctx, f.Document, min(f.Timeout, minConfirmationTimeout)); len(pendingNodes) > 0 {
+		return fmt.Errorf("the split has finished, but %w; these adopt it once they reach the cluster:\n%s",
+			ErrUnconfirmed, formatPendingNodes(pendingNodes))
+	}
+	f.printLine("all %d nodes have confirmed", len(f.Document.Topology.ListAllNodes()))
+	return nil
+}
+
+// applySplitStep stores next, and waits only for the nodes on which the next step depends: the active caches and
+// replicas of shard.
+func (f *Fleet) applySplitStep(ctx context.Context, next *topology.Map, shard keyspace.SlotRange) error {
+	document, err := f.submitChange(ctx, settings.Change{Topology: next})
+	if err != nil {
+		return err
+	}
+	f.Document = document
+	f.printLine("stored %s", document.GetVersions().Describe())
+	holders := *document
+	holders.Topology = &topology.Map{Version: document.Topology.Version}
+	holders.Topology.Nodes = document.Topology.SelectNodes(func(member *topology.Node) bool {
+		return (member.Role == topology.RoleCache || member.Role == topology.RoleReplica && !member.IsHead) && member.Slots.Overlaps(shard)
+	})
+	if pendingNodes := WaitForConfirmation(ctx, &holders, f.Timeout); len(pendingNodes) > 0 {
+		return fmt.Errorf("the split has stopped, because %w; start or drain these, and run it again:\n%s",
+			ErrUnconfirmed, formatPendingNodes(pendingNodes))
 	}
 	return nil
 }

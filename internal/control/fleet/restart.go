@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,22 +18,43 @@ import (
 
 // RestartNodes makes each of nodes start its executable again. It restarts nodes of one role with disjoint slots at
 // once, up to maxParallel unless that is zero, and only while their alternatives are ready. After each batch it waits
-// for readiness and then for pause. It stops at the first node that does not return.
+// for readiness and then for pause. It stops at the first node that does not return. It skips the nodes that do not
+// answer, and names them in its error.
 func (f *Fleet) RestartNodes(ctx context.Context, nodes []topology.Node, maxParallel int, pause time.Duration) error {
-	remaining := orderForRestart(ctx, nodes)
-	for len(remaining) > 0 {
+	var skippedNodes []PendingNode
+	var doneCount int
+	for remaining := orderForRestart(ctx, nodes); len(remaining) > 0; {
 		var batch []topology.Node
 		batch, remaining = takeBatch(remaining, cmp.Or(maxParallel, len(nodes)))
-		startedAt := time.Now()
-		if err := f.restartBatch(ctx, batch); err != nil {
-			return fmt.Errorf("the restart has stopped with %d of %d nodes done: %w", len(nodes)-len(remaining)-len(batch), len(nodes), err)
+		startedAt, statuses := time.Now(), map[string]node.Status{}
+		skippedNodes = append(skippedNodes, findPendingNodes(ctx, batch, newViewComparison(ctx, f.Document.Topology)(
+			func(member topology.Node, status node.Status) string {
+				statuses[member.Name] = status
+				return ""
+			}))...)
+		batch = slices.DeleteFunc(batch, func(member topology.Node) bool { return statuses[member.Name].Name == "" })
+		if len(batch) == 0 {
+			continue
 		}
-		f.printLine("restarted %s in %.1fs (%d of %d)", formatNames(batch), time.Since(startedAt).Seconds(), len(nodes)-len(remaining), len(nodes))
+		if err := f.restartBatch(ctx, batch, statuses); err != nil {
+			return errors.Join(fmt.Errorf("the restart has stopped with %d of %d nodes done: %w", doneCount, len(nodes), err),
+				newSkippedNodesError(skippedNodes))
+		}
+		doneCount += len(batch)
+		f.printLine("restarted %s in %.1fs (%d of %d)", formatNames(batch), time.Since(startedAt).Seconds(), doneCount, len(nodes))
 		if len(remaining) > 0 && !watch.Sleep(ctx, pause) {
 			return context.Cause(ctx)
 		}
 	}
-	return nil
+	return cmp.Or(context.Cause(ctx), newSkippedNodesError(skippedNodes))
+}
+
+// newSkippedNodesError returns nil without skippedNodes.
+func newSkippedNodesError(skippedNodes []PendingNode) error {
+	if len(skippedNodes) == 0 {
+		return nil
+	}
+	return fmt.Errorf("these nodes were skipped, because only a running node can restart itself:\n%s", formatPendingNodes(skippedNodes))
 }
 
 // orderForRestart puts the leader last, so that the source has one election.
@@ -80,17 +102,17 @@ func newReadinessCheck(before node.Status) statusCheck {
 	}
 }
 
-func (f *Fleet) restartBatch(ctx context.Context, batch []topology.Node) error {
-	compareViews := newViewComparison(ctx, f.Document.Topology)
-	startIDs, checks := map[string]string{}, map[string]statusCheck{}
-	if pendingNodes := findPendingNodes(ctx, batch, compareViews(func(member topology.Node, status node.Status) string {
-		startIDs[member.Name], checks[member.Name] = status.StartID, compareViews(newReadinessCheck(status))
-		return ""
-	})); len(pendingNodes) > 0 {
-		return fmt.Errorf("only a running node can restart itself:\n%s", formatPendingNodes(pendingNodes))
+// restartBatch takes the statuses of batch, by name, which its caller has just fetched.
+func (f *Fleet) restartBatch(ctx context.Context, batch []topology.Node, statuses map[string]node.Status) error {
+	compareViews, checks := newViewComparison(ctx, f.Document.Topology), map[string]statusCheck{}
+	for _, member := range batch {
+		checks[member.Name] = compareViews(newReadinessCheck(statuses[member.Name]))
 	}
 	for _, member := range batch {
 		alternatives, neededCount := listAlternatives(f.Document.Topology, member)
+		if len(alternatives) < neededCount {
+			f.printLine("the topology has too few alternatives to %s, so its restart interrupts the service", member.Name)
+		}
 		if pendingNodes := waitForStatuses(ctx, alternatives, f.Timeout, max(0, len(alternatives)-neededCount), checks[member.Name]); len(pendingNodes) > 0 {
 			return fmt.Errorf("too few ready nodes would remain without %s:\n%s", member.Name, formatPendingNodes(pendingNodes))
 		}
@@ -101,7 +123,7 @@ func (f *Fleet) restartBatch(ctx context.Context, batch []topology.Node) error {
 		}
 	}
 	if pendingNodes := waitForStatuses(ctx, batch, f.Timeout, 0, func(member topology.Node, status node.Status) string {
-		if status.StartID == startIDs[member.Name] {
+		if status.StartID == statuses[member.Name].StartID {
 			return "it has not stopped"
 		} else if status.IsWarming() {
 			return "it is still loading its hot keys"

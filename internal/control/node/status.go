@@ -147,6 +147,11 @@ func (n *node) getStatus() Status {
 		status.Details = map[string]any{"waiting_for": config.RestoringReason}
 		maps.Copy(status.Details, role.Details)
 	}
+	if waitingFor := n.env.DecodeFailures.DescribeWait(); waitingFor != "" {
+		details := map[string]any{}
+		maps.Copy(details, status.Details)
+		details["waiting_for"], status.Details = waitingFor, details
+	}
 	if forwarder := n.forwarder.Load(); forwarder != nil && n.env.Config.Load().Postgres == nil {
 		status.CannotCommit = !forwarder.CanReachLeader()
 	}

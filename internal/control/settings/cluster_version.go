@@ -110,6 +110,21 @@ func (v versionSurvey) selectFinalVersion(current *Document) (version.Cluster, e
 	return newest, nil
 }
 
+// checkMembersAreListed refuses while the source still has a removed member, which no survey covers. details is the
+// result of Database.GetDetails.
+func checkMembersAreListed(details map[string]any, placement *topology.Map) error {
+	for _, field := range []string{"voters", "learners"} {
+		names, _ := details[field].([]string)
+		for _, name := range names {
+			if _, isListed := placement.FindNode(name); !isListed {
+				return fmt.Errorf("the source's %s still include the removed member %s, which a new cluster version can stop; "+
+					"finalize once it has left", field, name)
+			}
+		}
+	}
+	return nil
+}
+
 // raiseClusterVersion returns next with the cluster version of a new cluster, or that which change finalizes. It also
 // stores again a version that the source has lost, and that this member has from another node.
 func (a *Authority) raiseClusterVersion(ctx context.Context, change *Change, next *Document) (_ *Document, err error) {
@@ -118,6 +133,9 @@ func (a *Authority) raiseClusterVersion(ctx context.Context, change *Change, nex
 	switch {
 	case change.FinalizesVersion:
 		target, err = change.survey.selectFinalVersion(next)
+		if err == nil && target > next.GetClusterVersion() {
+			err = checkMembersAreListed(a.database.GetDetails(), next.Topology)
+		}
 		if err == nil && target > change.CommandVersion {
 			// The command could not decode the reply, and would report a failure of a change that cannot be undone.
 			err = fmt.Errorf("the nodes support cluster version %d, and this command only %d; run it from their binary",

@@ -36,6 +36,8 @@ func TestConnectionLimit(t *testing.T) {
 			dropped, refused := dialServer(), dialServer()
 			dropped.sendText(plainGet).requireReplies("closed")
 			refused.sendText(plainGet).requireReplies("^503 .*max number of HTTP connections reached: limit=1", "closed")
+			// The routes of the first server answer 200, and those of the second 404.
+			dialServer().sendText("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").requireReplies("^(200|404)", "closed")
 			admitted.sendText(plainGet).requireReplies("^404")
 			require.NoError(t, admitted.socket.Close())
 			synctest.Wait()

@@ -18,6 +18,8 @@ const (
 	rangesPrefix = "/v1/ranges/"
 	readRoute    = "/v1/read"
 	commitRoute  = "/v1/commit"
+	// livenessRoute is answered beyond the limit of connections too, because a supervisor kills a node that fails it.
+	livenessRoute = "/healthz"
 )
 
 // StartingReason is the text of every refusal before the node's role runs.
@@ -27,6 +29,9 @@ const StartingReason = "the node is starting"
 func (c *connection) serveRequest() error {
 	if c.slot.IsRefused {
 		c.isClosing = true
+		if string(c.request.Header.RequestURI()) == livenessRoute && c.request.Header.IsGet() {
+			return c.serveOtherRoute(livenessRoute)
+		}
 		return newConnectionLimitFailure(c.server.maxConnections)
 	}
 	target := c.request.Header.RequestURI()

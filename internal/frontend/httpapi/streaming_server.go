@@ -45,7 +45,11 @@ func ServeStreamingRoutes(ctx context.Context, env *environment.Environment, lis
 				guarded.ServeHTTP(w, r)
 				return
 			}
-			maps.Copy(w.Header(), http.Header{"Connection": {"close"}, "Content-Type": {"application/json"}, "Retry-After": {"1"}})
+			if w.Header().Set("Connection", "close"); r.RequestURI == livenessRoute && r.Method == http.MethodGet {
+				guarded.ServeHTTP(w, r)
+				return
+			}
+			maps.Copy(w.Header(), http.Header{"Content-Type": {"application/json"}, "Retry-After": {"1"}})
 			w.WriteHeader(http.StatusServiceUnavailable)
 			_, _ = w.Write(encodeFailure(newConnectionLimitFailure(maxConnections), encodingText))
 		}),
