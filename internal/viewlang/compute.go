@@ -2,6 +2,7 @@ package viewlang
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strconv"
 
@@ -44,12 +45,20 @@ func (d *Definition) renderJoinedKey(buffer, outputKey []byte, key *keyTemplate)
 // index. A row that fails is found, and is a lookup.EncodeRowFailure. It requires HasKnownInputKeys, and
 // allocates only for operators, functions and failures.
 func (d *Definition) AppendRow(buffer, outputKey []byte, inputs []Input) (result []byte, found bool) {
+	result, found, _ = d.AppendRowWithin(buffer, outputKey, inputs, math.MaxInt)
+	return result, found
+}
+
+// AppendRowWithin is AppendRow that can stop after stepLimit steps. The result is valid only if stepCount is at most that.
+func (d *Definition) AppendRowWithin(
+	buffer, outputKey []byte, inputs []Input, stepLimit int,
+) (result []byte, found bool, stepCount int) {
 	if len(inputs) != 1+len(d.Joins) || inputs[0].Version == 0 {
-		return buffer, false
+		return buffer, false, 0
 	}
 	if d.isConcatenation {
 		if result, ok := d.concatenateInputs(buffer, inputs); ok {
-			return result, true
+			return result, true, 0
 		}
 	}
 	e := d.AcquireEvaluator()
@@ -61,17 +70,19 @@ func (d *Definition) AppendRow(buffer, outputKey []byte, inputs []Input) (result
 	}
 	e.fromKey, _ = d.OutputMapping.AppendFromKey(e.fromKey[:0], outputKey)
 	if !e.MatchKey(e.fromKey) {
-		return buffer, false
+		return buffer, false, 0
 	}
+	e.machine.stepLimit, e.machine.totalStepCount = min(stepLimit, maxStepCount), 0
 	result, _ = e.EvaluateMatch(buffer, e.fromKey, convert(0, e.fromKey), func(joinIndex int, key []byte) Input {
 		if inputs[1+joinIndex].Version == 0 {
 			return Input{}
 		}
 		return convert(1+joinIndex, key)
 	})
+	e.machine.stepLimit = maxStepCount
 	_, terms := Contribution(result[len(buffer):]).Split()
 	_, value := terms.ReadNext()
-	return append(result[:len(buffer)], value...), len(value) > 0
+	return append(result[:len(buffer)], value...), len(value) > 0, e.machine.totalStepCount
 }
 
 // ConvertBaseValue returns a stored value of a base table as Evaluator.Evaluate takes it.

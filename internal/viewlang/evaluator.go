@@ -66,6 +66,7 @@ func (s *scannedRow) holdsRow(row []byte, generation uint64) bool {
 func newEvaluator(d *Definition) *Evaluator {
 	e := &Evaluator{definition: d, rows: make([]Input, 1+len(d.Joins))}
 	e.fields, e.machine.evaluator = make([][2]extractedField, len(d.references)), e
+	e.machine.stepLimit = maxStepCount
 	for _, names := range d.memberNames[:len(e.rows)] {
 		e.scans = append(e.scans, scannedRow{members: make([]jsonValue, len(names))})
 	}
@@ -103,6 +104,9 @@ func (e *Evaluator) SetRowsImmutable(areImmutable bool) {
 	e.areRowsImmutable = areImmutable
 	e.generation++
 }
+
+// GetTotalStepCount returns a sum that each evaluation raises by its steps.
+func (e *Evaluator) GetTotalStepCount() int { return e.machine.totalStepCount }
 
 // MatchKey reports whether key matches the `from` template.
 func (e *Evaluator) MatchKey(key []byte) (isMatch bool) {

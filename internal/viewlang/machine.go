@@ -25,6 +25,8 @@ var errStepCount = fmt.Errorf("the evaluation exceeds the limit of %d steps", ma
 type machine struct {
 	evaluator *Evaluator
 	stepCount int
+	// stepLimit is maxStepCount, or less during AppendRowWithin. totalStepCount sums the steps of all expressions.
+	stepLimit, totalStepCount int
 	// variables are those of the running expression. values holds the ones that it has decoded.
 	variables []*variable
 	values    []decodedVariable
@@ -43,14 +45,18 @@ type decodedVariable struct {
 // runExpression requires an expression with a program.
 func (m *machine) runExpression(compiled *expression) (any, error) {
 	m.variables, m.values = compiled.variables, slices.Grow(m.values[:0], len(compiled.variables))[:len(compiled.variables)]
+	startCount := m.stepCount
 	result, err := compiled.program.run(m)
 	clear(m.values)
 	clear(m.stack[:cap(m.stack)])
 	m.stack, m.element = m.stack[:0], nil
-	if err != nil {
+	if err == nil {
+		err = m.chargeCreation(result)
+	}
+	if m.totalStepCount += m.stepCount - startCount; err != nil {
 		return nil, err
 	}
-	return result, m.chargeCreation(result)
+	return result, nil
 }
 
 // loadVariable decodes a variable at its first use, so one in a branch that is not taken cannot fail the row.
@@ -76,7 +82,7 @@ func (m *machine) loadVariable(index int) (any, error) {
 }
 
 func (m *machine) chargeSteps(count int) error {
-	if m.stepCount += count; m.stepCount > maxStepCount {
+	if m.stepCount += count; m.stepCount > m.stepLimit {
 		return errStepCount
 	}
 	return nil

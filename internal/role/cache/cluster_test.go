@@ -51,6 +51,7 @@ paths:
 `
 	withoutBypass   = "escalation: {max_bypass_bandwidth: 0}\n"
 	withOrderedCopy = "# The view copy has order_by.\n"
+	withCostlyCard  = "# The view card has two loops from 1 to the member count of its price.\n"
 	tickInterval    = 5 * time.Millisecond
 )
 
@@ -364,6 +365,10 @@ func parseConfig(t testing.TB, settings string) *config.Config {
 	views := testViews
 	if strings.Contains(settings, withOrderedCopy) {
 		views = strings.Replace(views, "top: {limit: 1}", "order_by: [{by: id}]", 1)
+	}
+	if strings.Contains(settings, withCostlyCard) {
+		views = strings.Replace(views, "select: {price: row, price_version: row_version, stock: stock}",
+			"members: {row: {count: number}}, select: 'sum(map(1..row.count, sum(1..row.count)))'", 1)
 	}
 	configuration, err := config.Parse("test.yaml", []byte(testPaths+settings+views))
 	require.NoError(t, err)

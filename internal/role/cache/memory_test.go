@@ -100,6 +100,21 @@ func TestResidentReadLeavesLargeComputationsPending(t *testing.T) {
 	})
 }
 
+func TestResidentReadLeavesCostlyRowsPending(t *testing.T) {
+	runWithCluster(t, withoutBypass+withCostlyCard, 1, func(t *testing.T, c *testCluster) {
+		for _, key := range listNumberedKeys("price:%d", 100) {
+			c.model.commitWrite(key, `{"count":30}`)
+		}
+		index := c.model.commitWrite("price:large", `{"count":300}`)
+		require.Equal(t, "13545000", string(c.requireFresh(0, "card:large", index).Value))
+		for _, keys := range [][]string{listNumberedKeys("card:%d", 100), {"card:large"}} {
+			require.Equal(t, map[string]int{"answered": len(keys)}, c.countOutcomes(keys...))
+			require.False(t, c.caches[0].ReadResident(buildBatch(0, keys...)))
+		}
+		require.True(t, c.caches[0].ReadResident(buildBatch(0, "card:1")))
+	})
+}
+
 func TestComputationEndsAtTheDeadline(t *testing.T) {
 	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
 		c.commitValues(1<<20, "price:large")

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// The work of a row is rowWorkBytes, its inputs and its growth beyond them. maxInlineWorkBytes bounds the work of
-	// one read on a goroutine that other reads wait for.
+	// The work of a row is rowWorkBytes, and the most of its inputs, its value and its steps. maxInlineWorkBytes bounds
+	// the work of one read on a goroutine that other reads wait for.
 	rowWorkBytes       = 64
 	maxInlineWorkBytes = 256 << 10
 	// residentRowCount rows at a time keep the copies of their inputs small.
@@ -131,8 +132,16 @@ func (r *rowComputation) computeRows(
 			row.Answer = lookup.Answer{}
 			break
 		}
-		r.buffer, row.Found = view.AppendRow(r.buffer[:0], row.Key, r.values)
-		workBytes += rowWorkBytes + max(inputBytes, len(r.buffer))
+		stepLimit, stepCount := max(0, maxWorkBytes-workBytes), 0
+		if needsProgress {
+			stepLimit = math.MaxInt
+		}
+		r.buffer, row.Found, stepCount = view.AppendRowWithin(r.buffer[:0], row.Key, r.values, stepLimit)
+		if stepCount > stepLimit {
+			row.Answer = lookup.Answer{}
+			break
+		}
+		workBytes += rowWorkBytes + max(inputBytes, len(r.buffer), stepCount)
 		switch {
 		case !row.Found:
 		case arena.ReserveValue(&row.Answer, len(r.buffer)):

@@ -12,6 +12,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
+// maxInlineStepCount bounds the evaluations of one ReadCachedRows.
+const maxInlineStepCount = 256 << 10
+
 // GetTracker implements stream.Feed.
 func (d *dataset) GetTracker() *freshness.Tracker { return d.tracker }
 
@@ -32,14 +35,14 @@ func (d *dataset) ReadRows(keys [][]byte, visit func(keyIndex int, value []byte,
 	return d.position, err
 }
 
-// ReadCachedRows implements serving.CachedDataset. It visits nothing during a write or of a view on disk, because
-// waiting would delay the reads of other views on the same connection.
+// ReadCachedRows implements serving.CachedDataset. It visits nothing during a write, of a view on disk or of costly
+// rows, because waiting would delay the reads of other views on the same connection.
 func (d *dataset) ReadCachedRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) freshness.CommitIndex {
 	if !d.readMutex.TryRLock() {
 		return 0
 	}
 	defer d.readMutex.RUnlock()
-	if d.pipeline == nil || d.pipeline.GetDisk() != nil {
+	if d.pipeline == nil || d.pipeline.GetDisk() != nil || int64(len(keys))*d.pipeline.GetMaxReadSteps() > maxInlineStepCount {
 		return 0
 	}
 	_ = d.visitRows(keys, visit) // Only a disk can fail.

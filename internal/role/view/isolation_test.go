@@ -231,3 +231,17 @@ func TestMemoryLimitLeavesAnEighthOfSmallHost(t *testing.T) {
 		require.EqualValues(t, 56<<20, (&Builder{env: env}).getMemoryLimit())
 	})
 }
+
+func TestCostlyRowsAreNotEvaluatedInline(t *testing.T) {
+	costlyYAML := strings.Replace(fanOutYAML, "row.cents * product.rate", "'sum(map(1..row.cents, sum(1..row.cents)))'", 1)
+	view := viewtest.ParseConfig(t, costlyYAML).FindTable([]byte("listing")).View
+	for cents, isInline := range map[string]bool{"10": true, "300": false} {
+		d := newDataset(view, keyspace.AllSlots, newViewMetrics(prometheus.NewRegistry(), slog.New(slog.DiscardHandler), view.Name))
+		restore, err := d.BeginReset(2)
+		require.NoError(t, err)
+		require.NoError(t, restore.AddRows(listPrices(2, 1, cents).AppendSet(2, []byte("product:p"), []byte(`{"rate":2}`))))
+		require.NoError(t, restore.Commit())
+		value, _ := readWithoutBlocking(d, "listing:0")
+		require.Equal(t, isInline, value != "", "cents=%s", cents)
+	}
+}

@@ -35,6 +35,7 @@ type joinedEvaluation struct {
 	// joinedKeys lists the keys that joins without a mapping looked up, each with a length prefix.
 	joinedKeys []byte
 	rowError   *viewlang.RowError
+	stepCount  int
 }
 
 // applyJoinedChanges evaluates each affected row without and with the pending changes. Stored contributions
@@ -177,6 +178,9 @@ func (s *stage) applyChunks(runKeys [][]byte) {
 }
 
 func (s *stage) applyEvaluations(row *affectedRow) {
+	if stepCount := int64(row.current.stepCount); s.consumer == nil && s.groups == nil && stepCount > s.pipeline.GetMaxReadSteps() {
+		s.pipeline.maxReadSteps.Store(stepCount)
+	}
 	s.runRowCount++
 	s.remainingRunBytes -= len(row.current.contribution) + len(row.current.joinedKeys)
 	s.reportError(row.key, row.current.rowError)
@@ -306,7 +310,9 @@ func (w *joinWorker) evaluateInputs(key []byte, row viewlang.Input, pending []ch
 		return viewlang.Input{Value: last.Value, Version: last.Version}
 	}
 	contributionStart, keysStart := len(w.contributions), len(w.joinedKeys)
+	startStepCount := w.evaluator.GetTotalStepCount()
 	w.contributions, result.rowError = w.evaluator.Evaluate(w.contributions, key, row, findJoinedRow)
+	result.stepCount = w.evaluator.GetTotalStepCount() - startStepCount
 	result.contribution, result.joinedKeys = w.contributions[contributionStart:], w.joinedKeys[keysStart:]
 	return result
 }

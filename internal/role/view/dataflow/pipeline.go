@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -116,6 +117,7 @@ type Pipeline struct {
 	pendingStatuses    []change.Change
 	memberPresence     *viewlang.MemberPresence
 	hasPresenceChanged bool
+	maxReadSteps       atomic.Int64
 	// prefetcher belongs to writes.
 	prefetcher prefetcher
 	// isLoading discards the Result. isRestoring says that the input is state, already evaluated once.
@@ -298,6 +300,9 @@ func (p *Pipeline) checkChangeCount(changeCount int) {
 func (p *Pipeline) ReadRow(buffer *[]byte, key []byte) (value []byte, version freshness.CommitIndex) {
 	return p.getLastStage().readRow(buffer, key)
 }
+
+// GetMaxReadSteps returns the most steps that a row has taken, if each read evaluates its row. It may be called at any time.
+func (p *Pipeline) GetMaxReadSteps() int64 { return p.maxReadSteps.Load() }
 
 // GetSize returns the number of rows in memory in all stages, and their size.
 func (p *Pipeline) GetSize() (rowCount, byteCount int) {
