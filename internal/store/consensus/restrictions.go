@@ -12,6 +12,9 @@ import (
 
 // restrictIncoming reports whether raft may receive message, which it can modify.
 func (n *Node) restrictIncoming(message *raftpb.Message) bool {
+	if message.GetType() == raftpb.MsgApp && n.checkBacklog() {
+		return false
+	}
 	if n.recovery.GetPhase().HasEvidence() {
 		return !n.detectRollback(message)
 	}

@@ -15,6 +15,20 @@ type truncationState struct {
 	isBusy bool
 	// firstSegment is the number below which no segment file exists.
 	firstSegment uint64
+	// isBacklogFull is the last result of checkBacklog.
+	isBacklogFull bool
+}
+
+// checkBacklog reports whether the committed entries that wait for the state machine, which no truncation can remove,
+// fill their quarter of the log. The member then drops appends, and the leader keeps the entries or sends a snapshot. It
+// resumes only with room for all that the leader has in flight, because each resumption repeats that.
+func (n *Node) checkBacklog() (isFull bool) {
+	maxBytes := n.limits.maxRetainedBytes / 4
+	if n.truncation.isBacklogFull {
+		maxBytes -= min(maxBytes/2, maxInflightBytes)
+	}
+	n.truncation.isBacklogFull = n.log.CountBytes(n.applied.Index, n.writes.hardState.Commit) > maxBytes
+	return n.truncation.isBacklogFull
 }
 
 // tickTruncation bounds the log in three steps: sync the state machine, record the new base, and

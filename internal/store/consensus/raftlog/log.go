@@ -215,6 +215,15 @@ func (l *Log) FindTruncationIndex(retainedBytes int64) uint64 {
 	}))
 }
 
+// CountBytes returns the size of the entries with after < index <= through, except for the log's first entry.
+func (l *Log) CountBytes(after, through uint64) int64 {
+	after, through = max(after, l.firstIndex), min(through, l.getLastIndex())
+	if after >= through {
+		return 0
+	}
+	return l.slots[through-l.firstIndex].cumulativeBytes - l.slots[after-l.firstIndex].cumulativeBytes
+}
+
 // GetFirstRequiredSegment returns the number of the oldest segment that the log still depends on.
 func (l *Log) GetFirstRequiredSegment() uint64 {
 	if len(l.slots) == 0 {
