@@ -24,12 +24,13 @@ const (
 // a percentage from GOGC.
 //
 // Go's default lets garbage grow as large as the live heap. That collects a small heap many times a
-// second under load, and doubles the memory of a cache, a view builder or a gateway, whose heap is large but cheap to mark.
+// second under load, and doubles the memory of a node whose heap is large but cheap to mark.
 func TuneGarbageCollector(ctx context.Context, self topology.Node, cacheMemoryBytes int64) {
 	role := self.Role
-	if hostBytes := hostmemory.GetLimit(); role == topology.RoleView && os.Getenv("GOMEMLIMIT") == "" {
+	usableBytes, setsLimit := hostmemory.GetLimit()/16*15, os.Getenv("GOMEMLIMIT") == ""
+	if role == topology.RoleView && setsLimit {
 		// All of a builder's memory is in the heap, so its garbage then never exhausts the host.
-		debug.SetMemoryLimit(hostBytes - hostBytes/16)
+		debug.SetMemoryLimit(usableBytes)
 	}
 	if os.Getenv("GOGC") != "" {
 		return
@@ -45,6 +46,9 @@ func TuneGarbageCollector(ctx context.Context, self topology.Node, cacheMemoryBy
 			// Waiting reads are costly to mark, so frequent collections would prolong the overload that queued them.
 			percent = max(percent, int(min(100, 100*samples[2].Value.Uint64()/max(liveBytes, runtimeMinHeapBytes))))
 		}
+		if role != topology.RoleView && setsLimit {
+			debug.SetMemoryLimit(computeMemoryLimit(usableBytes, measureMemory()))
+		}
 		if percent != appliedPercent {
 			debug.SetGCPercent(percent)
 			appliedPercent = percent
@@ -52,16 +56,41 @@ func TuneGarbageCollector(ctx context.Context, self topology.Node, cacheMemoryBy
 	}
 }
 
+// memoryUsage holds the sizes of the process's memory.
+type memoryUsage struct {
+	// offHeapBytes are resident, and unknown to the runtime: entries, the row cache and the block cache.
+	offHeapBytes int64
+	// liveBytes are the live objects, and overheadBytes the stacks, fragmentation and metadata of the runtime.
+	liveBytes, overheadBytes int64
+}
+
+func measureMemory() memoryUsage {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
+	}
+	metrics.Read(samples)
+	getBytes := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	runtimeBytes := getBytes(0) - getBytes(1)
+	return memoryUsage{
+		offHeapBytes: max(0, hostmemory.ReadAnonymousBytes()-runtimeBytes),
+		liveBytes:    getBytes(4), overheadBytes: runtimeBytes - getBytes(2) - getBytes(3),
+	}
+}
+
+// computeMemoryLimit keeps garbage from taking the process past usableBytes. It always allows a quarter of the live
+// heap, because continuous collections would free nothing more.
+func computeMemoryLimit(usableBytes int64, usage memoryUsage) int64 {
+	return max(usableBytes-usage.offHeapBytes, usage.overheadBytes+usage.liveBytes+max(usage.liveBytes/4, 2*minCacheGarbageBytes))
+}
+
 // computeGCPercent takes in recentBytes what was allocated during the last gcTuningInterval.
 func computeGCPercent(role topology.Role, cacheMemoryBytes, liveBytes, recentBytes uint64) int {
-	minPercent, garbageBytes := 100, uint64(minGarbageBytes)
-	switch role {
-	case topology.RoleCache:
+	minPercent, garbageBytes := 25, uint64(minGarbageBytes)
+	if role == topology.RoleCache {
 		// A cache that only serves hits allocates little, and returns the memory that its fills needed.
 		// A small one gets little garbage, so that its resident memory stays near max_memory.
 		minPercent, garbageBytes = 10, min(minGarbageBytes, minCacheGarbageBytes+min(2*recentBytes, max(cacheMemoryBytes/8, 2*minCacheGarbageBytes)))
-	case topology.RoleView, topology.RoleGateway:
-		minPercent = 25
 	}
 	return max(minPercent, int(100*garbageBytes/max(liveBytes, runtimeMinHeapBytes)))
 }

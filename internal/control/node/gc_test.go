@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime/debug"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,4 +28,27 @@ func TestOnlyViewBuilderLimitsItsHeapToTheHost(t *testing.T) {
 	require.Greater(t, limitBytes, hostmemory.GetLimit()/10*9)
 	require.EqualValues(t, math.MaxInt64, getMemoryLimit(topology.RoleView, "off"), "GOMEMLIMIT takes precedence")
 	require.EqualValues(t, math.MaxInt64, getMemoryLimit(topology.RoleCache, ""), "a cache's entries are outside the heap")
+}
+
+func TestMemoryLimitLeavesRoomForMemoryOutsideTheHeap(t *testing.T) {
+	usage := memoryUsage{offHeapBytes: 256 << 20, liveBytes: 120 << 20, overheadBytes: 20 << 20}
+	require.EqualValues(t, 224<<20, computeMemoryLimit(480<<20, usage))
+	require.EqualValues(t, 170<<20, computeMemoryLimit(300<<20, usage), "a quarter of the live heap remains for garbage")
+
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	t.Setenv("GOMEMLIMIT", "")
+	t.Setenv("GOGC", "")
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*gcTuningInterval)
+		defer cancel()
+		TuneGarbageCollector(ctx, topology.Node{Role: topology.RoleCache}, 0)
+	})
+	require.Less(t, debug.SetMemoryLimit(-1), hostmemory.GetLimit())
+}
+
+func TestStoreAllowsAQuarterOfItsHeapAsGarbage(t *testing.T) {
+	for _, role := range []topology.Role{topology.RoleSource, topology.RoleReplica} {
+		require.Equal(t, 25, computeGCPercent(role, 0, 1<<30, 0))
+	}
 }

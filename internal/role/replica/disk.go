@@ -2,19 +2,16 @@ package replica
 
 import (
 	"errors"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/betterfield/freshpath/internal/store/storage"
 )
 
 const (
 	probeFileName = "space-probe"
 	probeBytes    = 1 << 20
 )
-
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
 
 // probeDisk fails if the disk of directory has no space to open a store. Pebble would retry its first
 // flush forever. Other errors are left for the store to report.
@@ -25,7 +22,7 @@ func probeDisk(fileSystem vfs.FS, directory string) error {
 		_, err = file.Write(make([]byte, probeBytes))
 		err = errors.Join(err, file.Close(), fileSystem.Remove(name))
 	}
-	if isDiskFull(err) {
+	if storage.IsDiskFull(err) {
 		return err
 	}
 	return nil

@@ -96,7 +96,7 @@ func (s *shard) run(ctx context.Context) error {
 		switch {
 		case errors.Is(context.Cause(ctx), errRetired):
 			return errors.Join(storage.Remove(options.FileSystem, options.Directory), s.removeEarlierStore(options))
-		case isDiskFull(err):
+		case storage.IsDiskFull(err):
 			_ = s.removeEarlierStore(options) // Its replacement needs the space. The next attempt repeats a failed removal.
 			env.Logger.Error("the disk is full, so the store stays closed until it can be written", "slots", s.slots, "error", err)
 			s.replica.metrics.diskFullCount.Inc()

@@ -2,7 +2,9 @@
 package hostmemory
 
 import (
+	"fmt"
 	"math"
+	"os"
 	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -18,3 +20,12 @@ var GetLimit = sync.OnceValue(func() int64 {
 	}
 	return int64(availableBytes)
 })
+
+// ReadAnonymousBytes returns the resident memory of the process that no file backs, or zero if that is unknown.
+func ReadAnonymousBytes() int64 {
+	var totalPages, residentPages, filePages int64
+	if content, err := os.ReadFile("/proc/self/statm"); err == nil {
+		_, _ = fmt.Sscan(string(content), &totalPages, &residentPages, &filePages)
+	}
+	return (residentPages - filePages) * int64(os.Getpagesize())
+}

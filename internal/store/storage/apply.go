@@ -42,6 +42,8 @@ func validateSegment(segment change.Segment, position freshness.CommitIndex) err
 }
 
 func (g *generation) applySegment(segment change.Segment) error {
+	g.writerSemaphore <- struct{}{}
+	defer func() { <-g.writerSemaphore }()
 	isFileComplete, err := g.log.append(segment)
 	if err != nil {
 		return fmt.Errorf("append to the change log: %w", err)

@@ -1,6 +1,10 @@
 package storage
 
-import "time"
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
 
 // Bulk writes slow down as level 0 deepens, or as a memtable outgrows a flush in progress, so that neither reaches
 // the limit at which every write stops (journal/compaction-debt.md).
@@ -25,12 +29,22 @@ func computeBulkPause(sublevelCount, memtableBytes, flushBytes int64) time.Durat
 	return time.Duration(secondsPerMemtable * float64(time.Second) * (1 << 20) / float64(flushBytes))
 }
 
+// computeDepth returns the sublevels of level 0. While a compaction runs, it returns more if the level is large for the
+// free space, which that compaction needs: maxSublevelCount once the two are equal.
+func (g *generation) computeDepth(metrics *pebble.Metrics) int64 {
+	level := &metrics.Levels[0]
+	if metrics.Compact.NumInProgress == 0 {
+		return int64(level.Sublevels)
+	}
+	return max(int64(level.Sublevels), maxSublevelCount*level.TablesSize/max(1, g.readAvailableBytes()))
+}
+
 // trackSublevels follows a flush, and returns when level 0 is shallow. Pebble's metrics can wait for the disk, so the
 // writer never reads them.
 func (g *generation) trackSublevels() error {
 	defer g.sublevelCount.Store(0)
 	for ; !g.isEnding(); time.Sleep(sublevelPollInterval) {
-		count := int64(g.db.Metrics().Levels[0].Sublevels)
+		count := g.computeDepth(g.db.Metrics())
 		if g.sublevelCount.Store(count); count <= minDebtSublevels {
 			break
 		}

@@ -24,6 +24,10 @@ const (
 	// indexBlockBytes gives most tables an index of one level.
 	indexBlockBytes    = 256 << 10
 	maxCompactionCount = 4
+	// These bound the obsolete rows (journal/disk-space.md). A feed in key order adds files to level 0, but only one
+	// sublevel. The base level holds up to baseLevelFactor memtables, however small the levels below it are.
+	maxLevelZeroFileCount = 20
+	baseLevelFactor       = 4
 	// neverStall disables Pebble's write stalls, which cannot be interrupted and so never end on a
 	// full disk. waitForCompactions replaces them.
 	neverStall = 1 << 20
@@ -51,7 +55,8 @@ func (s *Store) buildEngineOptions() *pebble.Options {
 		MemTableStopWritesThreshold: neverStall,
 		L0StopWritesThreshold:       neverStall,
 		L0CompactionThreshold:       12 + int(s.computeJitter()%5),
-		LBaseMaxBytes:               16 * s.options.MemtableBytes,
+		L0CompactionFileThreshold:   maxLevelZeroFileCount,
+		LBaseMaxBytes:               baseLevelFactor * s.options.MemtableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(maxCompactionCount, (runtime.GOMAXPROCS(0)+1)/2) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {

@@ -41,7 +41,7 @@ func (g *generation) startBackgroundWork(segmentBytes int, isLogFileComplete boo
 // trimLog reports whether the retention needs a flush. Files are removed in the background,
 // because that frees their pages and can wait for the disk.
 func (g *generation) trimLog() (needsFlush bool) {
-	removed, needsFlush := g.log.trim(freshness.CommitIndex(g.flushedPosition.Load()))
+	removed, needsFlush := g.log.trim(freshness.CommitIndex(g.flushedPosition.Load()), g.log.retentionBytes)
 	if len(removed) > 0 {
 		g.removalSemaphore <- struct{}{}
 		g.runInBackground(func() error { return g.log.removeFiles(removed) }, g.removalSemaphore)
@@ -132,7 +132,7 @@ func (g *generation) flushMemtables(memtables ...*memtable) error {
 func (g *generation) waitForCompactions() bool {
 	for ; !g.isEnding(); time.Sleep(capacityPollInterval) {
 		// With no compaction in progress, waiting would not end.
-		if metrics := g.db.Metrics(); metrics.Levels[0].Sublevels <= maxSublevelCount || metrics.Compact.NumInProgress == 0 {
+		if metrics := g.db.Metrics(); g.computeDepth(metrics) <= maxSublevelCount || metrics.Compact.NumInProgress == 0 {
 			return true
 		}
 	}

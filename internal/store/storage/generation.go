@@ -45,6 +45,9 @@ type generation struct {
 	unsyncedBytes int
 	// Each semaphore holds a value while its background work runs.
 	flushSemaphore, syncSemaphore, removalSemaphore chan struct{}
+	// writerSemaphore holds a value while a segment is applied. Its holder is the writer.
+	writerSemaphore chan struct{}
+	scanCompactor   scanCompactor
 
 	userCount atomic.Int64
 	// drained is closed when the last user of a closing generation has left.
@@ -59,9 +62,9 @@ func (s *Store) openGeneration(number uint64, isNew bool, ingestedPaths []string
 	fileSystem := s.options.FileSystem
 	g := &generation{
 		directory: s.getGenerationDirectory(number), options: &s.options, failure: &s.failure, drained: make(chan struct{}),
-		trackingSemaphore: make(chan struct{}, 1),
-		flushBytes:        s.options.MemtableBytes - s.options.MemtableBytes/4*s.computeJitter()/jitterRange,
-		flushSemaphore:    make(chan struct{}, 1), syncSemaphore: make(chan struct{}, 1), removalSemaphore: make(chan struct{}, 1),
+		trackingSemaphore: make(chan struct{}, 1), writerSemaphore: make(chan struct{}, 1),
+		flushBytes:     s.options.MemtableBytes - s.options.MemtableBytes/4*s.computeJitter()/jitterRange,
+		flushSemaphore: make(chan struct{}, 1), syncSemaphore: make(chan struct{}, 1), removalSemaphore: make(chan struct{}, 1),
 	}
 	// On a full disk, Pebble needs the space of an interrupted flush to open.
 	if !isNew {
@@ -161,6 +164,10 @@ func (g *generation) close(needsFlush bool) error {
 		g.state.Load().release()
 		g.rowCache.close()
 		g.closeErr = errors.Join(g.log.close(), g.db.Close())
+		// The next Open needs space before it can delete the output of a failed compaction, or compact.
+		if IsDiskFull(g.failure.getCause()) {
+			g.closeErr = errors.Join(g.closeErr, g.removeFlushedLog())
+		}
 	})
 	return g.closeErr
 }

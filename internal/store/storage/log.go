@@ -184,9 +184,9 @@ func (l *changeLog) writeSyncedPosition(position freshness.CommitIndex) error {
 	return errors.Join(err, file.Close())
 }
 
-// trim drops the oldest files beyond the retention, except those with changes after flushedPosition,
+// trim drops the oldest files beyond retentionBytes, except those with changes after flushedPosition,
 // which recovery needs. It reports whether such a file remains. The caller passes removed to removeFiles.
-func (l *changeLog) trim(flushedPosition freshness.CommitIndex) (removed []*logFile, needsFlush bool) {
+func (l *changeLog) trim(flushedPosition freshness.CommitIndex, retentionBytes int64) (removed []*logFile, needsFlush bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var totalBytes int64
@@ -194,7 +194,7 @@ func (l *changeLog) trim(flushedPosition freshness.CommitIndex) (removed []*logF
 		totalBytes += file.byteCount
 	}
 	removedCount := 0
-	for ; removedCount+1 < len(l.files) && totalBytes-l.files[removedCount].byteCount >= l.retentionBytes; removedCount++ {
+	for ; removedCount+1 < len(l.files) && totalBytes-l.files[removedCount].byteCount >= retentionBytes; removedCount++ {
 		if needsFlush = l.files[removedCount+1].from > flushedPosition; needsFlush {
 			break
 		}

@@ -32,7 +32,8 @@ type Options struct {
 	// flushes and compactions keep up, or zero.
 	SetBulkPause func(time.Duration)
 
-	// CacheBytes supplies the defaults of RowCacheBytes, seven eighths of it, and of BlockCacheBytes.
+	// CacheBytes supplies the defaults of BlockCacheBytes, an eighth of it, and of RowCacheBytes, which is what that and
+	// the tail leave.
 	CacheBytes int64
 	// RowCacheBytes limits the cache of rows, its index included.
 	RowCacheBytes int64
@@ -57,7 +58,6 @@ func (o Options) fillDefaults() Options {
 		o.Logger.Warn("storage.cache_memory exceeds the memory of the host, so half of that is used", "cache_bytes", o.CacheBytes, "host_bytes", hostBytes)
 		o.CacheBytes = hostBytes / 2
 	}
-	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, o.CacheBytes/8*7)
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, o.CacheBytes/8)
 	// The default retention must not fill a small disk.
 	diskBytes := int64(math.MaxInt64)
@@ -66,6 +66,7 @@ func (o Options) fillDefaults() Options {
 	}
 	o.MemtableBytes = cmp.Or(o.MemtableBytes, min(max(o.CacheBytes/6, minDefaultMemtableBytes), maxDefaultMemtableBytes, diskBytes/8))
 	o.TailBytes = min(cmp.Or(o.TailBytes, DefaultTailBytes), diskBytes/16)
+	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, o.CacheBytes/8*7-min(o.TailBytes, o.CacheBytes/4))
 	o.LogRetentionBytes = cmp.Or(o.LogRetentionBytes, min(DefaultLogRetentionBytes, diskBytes/8))
 	return o
 }

@@ -16,3 +16,8 @@ func TestCacheLargerThanTheHostIsReduced(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, store.Close())
 }
+
+func TestCacheBytesIncludeTheTail(t *testing.T) {
+	options := Options{FileSystem: vfs.NewMem(), Directory: "store", TailBytes: 96 << 20}.fillDefaults()
+	require.EqualValues(t, DefaultCacheBytes, options.RowCacheBytes+options.BlockCacheBytes+options.TailBytes)
+}

@@ -27,7 +27,7 @@ func (s *Store) EstimatePrefixBytes(prefix []byte) int {
 func (s *Store) ScanPartition(
 	prefix []byte, otherKeys [][]byte, visit func(key, value []byte, version freshness.CommitIndex) bool,
 ) (freshness.CommitIndex, error) {
-	return s.scanState(otherKeys, visit, func(state *readState, index freshness.CommitIndex) error {
+	return s.scanState(otherKeys, visit, func(_ *generation, state *readState, index freshness.CommitIndex) error {
 		if recentKeys, needsMore := state.visitRecentRows(prefix, index, visit); needsMore {
 			return state.visitStoredRows(prefix, recentKeys, visit)
 		}

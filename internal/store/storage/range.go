@@ -77,11 +77,11 @@ func seekChangedKeys(keys *btree.BTreeG[[]byte], bounds *keyspace.Bounds) *chang
 	return changed
 }
 
-// ScanOrdered implements serving.OrderedDataset. Its time depends on the keys that it passes, deleted ones included.
+// ScanOrdered implements serving.OrderedDataset. Scans that pass many deleted keys have them removed in the background.
 func (s *Store) ScanOrdered(
 	bounds keyspace.Bounds, otherKeys [][]byte, visit func(key, value []byte, version freshness.CommitIndex) bool,
 ) (freshness.CommitIndex, error) {
-	return s.scanState(otherKeys, visit, func(state *readState, index freshness.CommitIndex) error {
+	return s.scanState(otherKeys, visit, func(g *generation, state *readState, index freshness.CommitIndex) error {
 		if bytes.Compare(bounds.Lower, bounds.Upper) >= 0 {
 			return nil
 		}
@@ -90,14 +90,16 @@ func (s *Store) ScanOrdered(
 			return err
 		}
 		scan := orderedScan{bounds: bounds, state: state, index: index, stored: stored}
-		return errors.Join(scan.visitRows(visit), stored.Close())
+		err = scan.visitRows(visit)
+		g.recordSkippedKeys(scan.computePassedBounds(), scan.countSkippedKeys())
+		return errors.Join(err, stored.Close())
 	})
 }
 
 // scanState visits otherKeys and then calls scan, at one index.
 func (s *Store) scanState(
 	otherKeys [][]byte, visit func(key, value []byte, version freshness.CommitIndex) bool,
-	scan func(*readState, freshness.CommitIndex) error,
+	scan func(*generation, *readState, freshness.CommitIndex) error,
 ) (freshness.CommitIndex, error) {
 	g, err := s.acquireGeneration()
 	if err != nil {
@@ -112,7 +114,7 @@ func (s *Store) scanState(
 			return index, s.failure.record(err)
 		}
 	}
-	return index, cmp.Or(s.failure.record(scan(state, index)), s.failure.getCause())
+	return index, cmp.Or(s.failure.record(scan(g, state, index)), s.failure.getCause())
 }
 
 // orderedScan merges the tables with the keys of the memtables.
@@ -122,6 +124,29 @@ type orderedScan struct {
 	index   freshness.CommitIndex
 	stored  *pebble.Iterator
 	changed []*changedKeyIterator
+	// deletedKeyCount counts the keys of the memtables that had no row.
+	deletedKeyCount int
+	// lastKey is that of the row that ended the scan, or nil. It is valid while stored is open.
+	lastKey []byte
+}
+
+// countSkippedKeys adds the tombstones and obsolete versions that Pebble has passed.
+func (o *orderedScan) countSkippedKeys() int {
+	stats := o.stored.Stats()
+	countSteps := func(kind pebble.IteratorStatsKind) int {
+		return stats.ForwardStepCount[kind] + stats.ReverseStepCount[kind]
+	}
+	return o.deletedKeyCount + countSteps(pebble.InternalIterCall) - countSteps(pebble.InterfaceCall)
+}
+
+func (o *orderedScan) computePassedBounds() keyspace.Bounds {
+	passed := o.bounds
+	if o.lastKey != nil && passed.IsReverse {
+		passed.Lower = o.lastKey
+	} else if o.lastKey != nil {
+		passed.Upper = o.lastKey
+	}
+	return passed
 }
 
 func (o *orderedScan) precedes(a, b []byte) bool {
@@ -167,9 +192,13 @@ func (o *orderedScan) visitRows(visit func(key, value []byte, version freshness.
 		if key := o.takeChangedKey(); key != nil {
 			// A key that has changed only after index has its state in the tables.
 			value, version, isChanged := o.state.findRecentValue(key, o.index)
-			if version != 0 && !visit(key, value, version) {
+			if version == 0 {
+				o.deletedKeyCount++
+			} else if !visit(key, value, version) {
+				o.lastKey = key
 				break
-			} else if isChanged && o.stored.Valid() && bytes.Equal(o.stored.Key(), key) {
+			}
+			if isChanged && o.stored.Valid() && bytes.Equal(o.stored.Key(), key) {
 				advanceStored()
 			}
 			continue
@@ -179,6 +208,7 @@ func (o *orderedScan) visitRows(visit func(key, value []byte, version freshness.
 		}
 		value, version, err := decodeCurrentRow(o.stored)
 		if err != nil || !visit(o.stored.Key(), value, version) {
+			o.lastKey = o.stored.Key()
 			return err
 		}
 		advanceStored()

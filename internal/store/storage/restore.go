@@ -19,6 +19,7 @@ type restore struct {
 	index   freshness.CommitIndex
 	tables  *tableWriter
 	lastKey []byte
+	space   spaceReclaimer
 	// err is the first error, or errRestoreEnded.
 	err error
 }
@@ -57,6 +58,9 @@ func (r *restore) writeRows(rows change.Batch) error {
 	if err := rows.Validate(); err != nil {
 		return err
 	}
+	if err := r.reclaimSpace(); err != nil {
+		return err
+	}
 	for row := range rows.All() {
 		if row.Kind != change.KindSet || row.Index == 0 || row.Index > r.index || bytes.Compare(row.Key, r.lastKey) <= 0 {
 			return fmt.Errorf("snapshot row kind=%d key=%.80q version=%d, expected a value with a key above %.80q and a version from 1 to %d",
@@ -68,6 +72,15 @@ func (r *restore) writeRows(rows change.Batch) error {
 		}
 	}
 	return nil
+}
+
+func (r *restore) reclaimSpace() error {
+	g, err := r.store.acquireGeneration()
+	if err != nil {
+		return err
+	}
+	defer g.release()
+	return r.space.reclaimIfNeeded(g)
 }
 
 func (r *restore) Commit() error {
