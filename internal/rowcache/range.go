@@ -74,10 +74,18 @@ func (d *Dataset) CanPatch(knownIndex freshness.CommitIndex) bool {
 	return knownIndex >= d.window.through || knownIndex >= max(d.window.from, d.window.minKnownIndex)
 }
 
+// PageExtent describes a page from which deleted rows have been removed. It is zero for any other.
+type PageExtent struct {
+	// LastSuffix is where the page's part of the range ends, which can be after its last row.
+	LastSuffix []byte
+	// DeletedKeyCount is the number of removed rows.
+	DeletedKeyCount int
+}
+
 // PatchPage passes the rows of page, which is that of selected at knownIndex, to visit, together with the later
 // changes of their part of the range. It reports whether visit needs more. It requires CanPatch.
 func (d *Dataset) PatchPage(
-	prefix []byte, selected *lookup.Range, page lookup.Page, knownIndex freshness.CommitIndex, visit RowVisitor,
+	prefix []byte, selected *lookup.Range, page lookup.Page, extent PageExtent, knownIndex freshness.CommitIndex, visit RowVisitor,
 ) (needsMore bool) {
 	row, rest, hasRow := page.GetRows().CutRow()
 	// visitRowsBefore takes a nil suffix for the end of the range.
@@ -92,11 +100,11 @@ func (d *Dataset) PatchPage(
 	if knownIndex >= d.window.through {
 		return visitRowsBefore(nil)
 	}
-	for key := range d.iterateChangedKeys(selected.ComputeBounds(prefix), knownIndex) {
+	for key := range d.iterateChangedKeys(selected.ComputeBounds(prefix), knownIndex, extent.DeletedKeyCount) {
 		suffix := key[len(prefix):]
 		if !visitRowsBefore(suffix) {
 			return false
-		} else if !hasRow && page.HasMore() {
+		} else if !hasRow && page.HasMore() && (extent.LastSuffix == nil || selected.CompareKeys(suffix, extent.LastSuffix) > 0) {
 			return true
 		}
 		isInPage := hasRow && string(row.Suffix) == string(suffix)

@@ -13,13 +13,17 @@ func (d *Dataset) ApplySegment(segment change.Segment) error {
 	remaining := d.decoded.decodeBatch(segment.Changes)
 	d.store.Lock()
 	defer d.store.Unlock()
+	previousBytes := d.window.byteCount
 	d.applyDecodedChanges()
 	for len(remaining) > 0 {
 		remaining = d.decoded.decodeBatch(remaining)
 		d.applyDecodedChanges()
 	}
 	d.window.through = segment.Through
-	if truncationCount := d.window.limitBytes(d.owner.ComputeWindowLimit()); truncationCount > 0 {
+	maxBytes := d.owner.ComputeWindowLimit()
+	maxBytes -= min(d.getWindowOrderBytes(), maxBytes/2)
+	if truncationCount := d.window.limitBytes(maxBytes, d.window.byteCount-previousBytes); truncationCount > 0 {
+		d.releaseWindowOrder()
 		d.owner.CountTruncations(truncationCount)
 	}
 	return nil

@@ -20,6 +20,9 @@ const (
 	// maxChainLength is the mean number of changes in a bucket above which there are more buckets.
 	maxChainLength = 4
 	chunkLength    = 256
+	// compactionFactor is the bytes that are compacted for each added byte. From three quarters of the limit, that
+	// reaches the newest quarter before the window is full.
+	compactionFactor = 4
 )
 
 // window holds every change with from < index <= through, where through is the stream's position. A value
@@ -149,8 +152,10 @@ func (w *window) discardThrough(index freshness.CommitIndex) bool {
 
 // limitBytes reduces the window to maxBytes, and returns how often it has discarded changes. It first drops the
 // values that only pinned reads need, except in the newest quarter, so that a hot key does not push out the others.
-func (w *window) limitBytes(maxBytes int) (truncationCount int) {
-	for w.byteCount > maxBytes && w.byteCount-w.compactedBytes > maxBytes/4 {
+// That work is proportional to addedBytes, the growth since the last call, because the stream and the reads wait for it.
+func (w *window) limitBytes(maxBytes, addedBytes int) (truncationCount int) {
+	minUncompactedBytes := max(maxBytes/4, w.byteCount-w.compactedBytes-compactionFactor*addedBytes)
+	for w.byteCount > maxBytes/4*3 && w.byteCount-w.compactedBytes > minUncompactedBytes {
 		w.compactOldest()
 	}
 	for w.byteCount > maxBytes && w.discardThrough(w.through) {

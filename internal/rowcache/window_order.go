@@ -16,6 +16,11 @@ const (
 	// maxScannedChanges is the longest part of the window that a page examines change by change.
 	maxScannedChanges = 1024
 	orderClassCount   = 4096
+	// Passing a key of an orderClass takes as long as examining scannedChangesPerKey changes.
+	scannedChangesPerKey = 16
+	// orderKeyOverheadBytes is the memory of a key in an orderClass, beyond its bytes, and numberBytes that of a number.
+	orderKeyOverheadBytes = 40
+	numberBytes           = 8
 )
 
 // windowOrder finds the changed keys of a range in a long window. Only pages extend it, so it costs the stream
@@ -24,7 +29,8 @@ type windowOrder struct {
 	// It began when the window ended at initialEnd, and has classified the changes below classifiedEnd.
 	initialEnd, classifiedEnd int
 	// classes is indexed by a hash of the partition.
-	classes [orderClassCount]*orderClass
+	classes   [orderClassCount]*orderClass
+	byteCount int
 }
 
 type orderClass struct {
@@ -46,6 +52,13 @@ func (d *Dataset) getOrderClass(key []byte) *orderClass {
 	return *class
 }
 
+func (d *Dataset) getWindowOrderBytes() int {
+	if d.windowOrder == nil {
+		return 0
+	}
+	return d.windowOrder.byteCount
+}
+
 // releaseWindowOrder requires the Store's lock.
 func (d *Dataset) releaseWindowOrder() {
 	if d.windowOrder != nil && d.window.first >= d.windowOrder.initialEnd {
@@ -65,14 +78,19 @@ func (d *Dataset) extendWindowOrder(prefix []byte) (isComplete bool) {
 	for end := min(w.end, order.classifiedEnd+4*maxScannedChanges); order.classifiedEnd < end; order.classifiedEnd++ {
 		other := d.getOrderClass(w.getChange(order.classifiedEnd).key)
 		other.unsorted = append(other.unsorted, order.classifiedEnd)
+		order.byteCount += numberBytes
 	}
 	count := min(len(class.unsorted), maxScannedChanges)
 	for _, number := range class.unsorted[:count] {
 		if number >= w.first {
-			class.keys.Insert(string(w.getChange(number).key))
+			key, keyCount := w.getChange(number).key, class.keys.Len()
+			class.keys.Insert(string(key))
+			order.byteCount += (class.keys.Len() - keyCount) * (orderKeyOverheadBytes + len(key))
 		}
 	}
-	class.unsorted = class.unsorted[count:]
+	if class.unsorted, order.byteCount = class.unsorted[count:], order.byteCount-count*numberBytes; len(class.unsorted) == 0 {
+		class.unsorted = nil
+	}
 	return order.classifiedEnd == w.end && len(class.unsorted) == 0
 }
 
@@ -86,11 +104,12 @@ func (d *Dataset) LockForPatch(prefix []byte, knownIndex freshness.CommitIndex) 
 	}
 }
 
-// iterateChangedKeys yields, in order, at least the keys within bounds that have changed after knownIndex.
-func (d *Dataset) iterateChangedKeys(bounds keyspace.Bounds, knownIndex freshness.CommitIndex) iter.Seq[[]byte] {
+// iterateChangedKeys yields, in order, at least the keys within bounds that have changed after knownIndex. The
+// order would also yield olderKeyCount keys that changed earlier.
+func (d *Dataset) iterateChangedKeys(bounds keyspace.Bounds, knownIndex freshness.CommitIndex, olderKeyCount int) iter.Seq[[]byte] {
 	w := &d.window
 	first := w.findFirstAfter(knownIndex)
-	if w.end-first <= maxScannedChanges {
+	if w.end-first <= max(maxScannedChanges, scannedChangesPerKey*olderKeyCount) {
 		var keys [][]byte
 		for number := first; number < w.end; number++ {
 			if key := w.getChange(number).key; bounds.Contains(key) {

@@ -1,11 +1,9 @@
-# A full window takes over three times its limit, and a cache exceeds a small container (open)
+# A full window took over three times its limit, and a cache exceeded a small container
 
 - **Found by:** an independent test (model-labelled).
-- **Trigger:** the replica lags under 30,000 small writes a second, while the cache's entries are full and clients read pages. The container has 512 MiB, and the memory settings are the defaults.
-- **Got:** the cache's anonymous memory rose from 278 to 345 MiB to peaks of 478 to 537 MiB. The limit is a mock of the cgroup files, so the script measures the excess, and no kill by the kernel was observed.
-  At the Helm chart's 3 GiB, a window of 536 MiB took 1.6 GiB, and the cache reached 2,757 MiB without any view. At 1 GiB, with an ordered view and a lagging builder, it reached 1,031 MiB (one run each).
-- **Cause** (read in the code, not profiled): `ComputeWindowLimit` (internal/role/cache/memory.go) limits only the counted bytes.
-  The window's changes hold pointers, so `TuneGarbageCollector` (internal/control/node/gc.go) allows garbage of up to 100% of the heap, and a cache sets no memory limit, unlike a builder.
-  `windowOrder` (internal/rowcache/window_order.go) also copies the keys of paged partitions, keeps up to two windows of them, and is not counted. Without pages, the window took about twice its limit.
-- **Suggested fix:** count `windowOrder` in the window's bytes, and call `debug.SetMemoryLimit` with the container's memory less the entries, which are outside the heap.
-- **Test:** `test/knownbugs/testdata/cache/window-exceeds-container-memory/run`, as an expected failure.
+- **How it showed:** under a lag, 30,000 writes a second and page reads, a cache with a limit of 512 MiB peaked at 478 to 537 MiB.
+- **Cause:** garbage could equal the heap, and the sorted keys of paged partitions were not counted.
+- **Fix:** those keys count toward the window's limit. Every node but a builder, which had a limit, sets Go's memory limit to 15/16 of its container less its resident memory outside the heap.
+  The limit always leaves a quarter of the live heap for garbage, so a node that is too large for its container does not collect continuously.
+- **Test:** `TestOrderOfWindowCountsTowardItsLimit` and `TestMemoryLimitLeavesRoomForMemoryOutsideTheHeap`.
+- **Cost:** under page reads, a full window holds up to half as many changes. Collections are more frequent near the container's limit.

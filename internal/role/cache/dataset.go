@@ -50,7 +50,8 @@ type dataset struct {
 	floors    floorQueue
 	warmQueue warmQueue
 	// largeCalls are indexed by their keys.
-	largeCalls map[string]*largeCall
+	largeCalls  map[string]*largeCall
+	sharedParts sharedParts
 }
 
 func newDataset(c *Cache, s *store, request stream.Request, view *config.View) *dataset {

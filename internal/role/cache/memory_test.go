@@ -172,7 +172,7 @@ func TestWindowsOfViewsShareOneLimit(t *testing.T) {
 		applyChanges := func(d *dataset) (windowBytes int) {
 			for range 12_000 {
 				from := d.rows.GetPosition()
-				changes := change.Batch(nil).AppendSet(from+1, []byte(d.view.Name+":a"), make([]byte, 1000))
+				changes := change.Batch(nil).AppendSet(from+1, fmt.Append(nil, d.view.Name, ":", from), make([]byte, 1000))
 				require.NoError(t, d.rows.ApplySegment(change.Segment{From: from, Through: from + 1, Changes: changes}))
 			}
 			return d.getWindowBytes()

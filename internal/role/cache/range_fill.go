@@ -54,12 +54,14 @@ func (t *tableRead) fetchParts(task *keyTask) {
 			continue
 		}
 		if len(t.pageParts) > 0 && part.State == lookup.StateAnswered {
-			t.waitForPosition(max(part.ValidFrom, t.pageParts[0].ValidFrom))
+			t.waitForPosition(max(part.ValidFrom, t.firstPart.ValidFrom))
 		}
 		fetchedBytes += len(part.Value)
 		d.rows.LockForPatch(task.item.Key, part.ValidThrough)
 		t.load(t.parent.layout, t.route, t.parent.batch, t.parent.cache.env.Clock.Now())
-		outcome = t.acceptPart(task, part, fetchedBytes < keyspace.MaxReadBytes && t.now < t.parent.deadline)
+		if outcome = t.acceptPart(task, part, t.mayFetchMore(len(part.Value))); outcome == partsShort {
+			t.mergeParts(task.item.Key)
+		}
 		// Only an answer from before the window is worth another fill, which then has a floor.
 		task.isExhausted = task.isExhausted || outcome == partsUncovered && task.item.State != lookup.StateAnswered
 		if outcome == partsComplete && d.admitsEntries(t.now) && d.rows.RecordPageMiss(task.item.Key, fetchedBytes) {
@@ -68,15 +70,26 @@ func (t *tableRead) fetchParts(task *keyTask) {
 		}
 		d.store.Unlock()
 		if outcome == partsShort {
-			selected = selectNextPart(part)
+			selected = selectNextPart(part, t.pageParts[len(t.pageParts)-1].findLastSuffix())
 		}
 	}
 }
 
-// selectNextPart returns the range that follows part. Its limits grow, so that many deletes need few fills.
-func selectNextPart(part pagePart) lookup.Range {
+// mayFetchMore reports whether a part may follow one of partBytes. It leaves half of the read's time to an escalation.
+func (t *tableRead) mayFetchMore(partBytes int) bool {
+	for i := range t.pageParts {
+		partBytes += len(t.pageParts[i].Value)
+	}
+	endsAt := t.parent.deadline
+	if t.mayEscalate(true) {
+		endsAt = endsAt.Add(-endsAt.Sub(t.parent.startedAt) / 2)
+	}
+	return partBytes < keyspace.MaxReadBytes && t.now < endsAt
+}
+
+// selectNextPart returns the range after the suffix last. Its limits exceed part's, so that many deletes need few fills.
+func selectNextPart(part pagePart, last []byte) lookup.Range {
 	next := part.selected
-	_, _, last := lookup.Page(part.Value).MeasureRows()
 	next.Start, next.HasStart, next.Limit = string(last), true, min(2*next.Limit, keyspace.MaxBatchKeys)
 	if len(part.Value) >= next.MaxBytes {
 		next.MaxBytes = lookup.MaxPageBytes
@@ -94,21 +107,30 @@ func (t *tableRead) waitForPosition(index freshness.CommitIndex) {
 }
 
 func (t *tableRead) fetchPart(prefix []byte, selected lookup.Range, floor freshness.CommitIndex) pagePart {
+	batch, expectedBytes := &lookup.Batch{RequestHeader: lookup.RequestHeader{Range: selected}}, 0
+	if batch.AddKey(prefix, floor); selected.MaxBytes != minLargeFillBytes {
+		expectedBytes = maxLargePartBytes
+	}
+	t.fetchBatch(batch, expectedBytes)
+	return pagePart{selected: selected, isFill: true, Answer: batch.Items[0].Answer}
+}
+
+// fetchBatch is a fill of t alone. From minLargeFillBytes of expectedBytes it uses the connections of large fills.
+func (t *tableRead) fetchBatch(batch *lookup.Batch, expectedBytes int) {
 	p, c, d := t.parent, t.parent.cache, t.route.dataset
-	batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{
-		Definition: d.request.Definition, Range: selected, IsSharedFill: selected.MaxBytes == minLargeFillBytes,
-	}}
-	batch.AddKey(prefix, floor)
-	item, pool, transferTime := &batch.Items[0], c.pool, time.Duration(0)
+	batch.Definition, batch.IsSharedFill = d.request.Definition, expectedBytes < minLargeFillBytes
+	pool, transferTime := c.pool, time.Duration(0)
 	if !batch.IsSharedFill {
 		ctx, cancel := context.WithTimeout(c.ctx, min(maxLargeFillWait, p.computeTimeout()))
 		defer cancel()
-		if c.largeFills.expectedBytes.Acquire(ctx, maxLargePartBytes) != nil {
-			item.RefuseWithCode(largeFillOverload.code, largeFillOverload.reason)
-			return pagePart{Answer: item.Answer}
+		if c.largeFills.expectedBytes.Acquire(ctx, int64(expectedBytes)) != nil {
+			for i := range batch.Items {
+				batch.Items[i].RefuseWithCode(largeFillOverload.code, largeFillOverload.reason)
+			}
+			return
 		}
-		defer c.largeFills.expectedBytes.Release(maxLargePartBytes)
-		pool, transferTime = c.largeFills.pool, maxLargePartBytes*time.Second/slowLinkBytesPerSecond
+		defer c.largeFills.expectedBytes.Release(int64(expectedBytes))
+		pool, transferTime = c.largeFills.pool, time.Duration(expectedBytes)*time.Second/slowLinkBytesPerSecond
 	}
 	d.store.Lock()
 	options := d.prepareFill(batch, c.env.Clock.Now(), min(p.computeTimeout(), fillTimeout+transferTime))
@@ -116,8 +138,9 @@ func (t *tableRead) fetchPart(prefix []byte, selected lookup.Range, floor freshn
 	if !batch.IsSharedFill {
 		options.Peers, options.HedgeDelay = c.largeFills.convertPeers(options.Peers), fillTimeout/4+transferTime/2
 	}
-	c.metrics.countFetch(fetchFill, 1)
-	pool.Read(c.ctx, batch, []int{0}, &options)
-	d.limitFill(item, d.loadProgress().GetNominalMoment())
-	return pagePart{selected: selected, isFill: true, Answer: item.Answer}
+	c.metrics.countFetch(fetchFill, len(batch.Items))
+	pool.Read(c.ctx, batch, listItemIndexes(batch), &options)
+	for i := range batch.Items {
+		d.limitFill(&batch.Items[i], d.loadProgress().GetNominalMoment())
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
+	"github.com/betterfield/freshpath/internal/rowcache"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
@@ -14,7 +15,23 @@ import (
 type pagePart struct {
 	selected lookup.Range
 	isFill   bool
+	// extent is set by mergeParts.
+	extent rowcache.PageExtent
 	lookup.Answer
+}
+
+func (p *pagePart) isMerged() bool { return p.extent.LastSuffix != nil }
+
+func (p *pagePart) findLastSuffix() []byte {
+	if p.isMerged() {
+		return p.extent.LastSuffix
+	}
+	_, _, last := lookup.Page(p.Value).MeasureRows()
+	return last
+}
+
+func (p *pagePart) visitPatchedRows(rows *rowcache.Dataset, prefix []byte, visit rowcache.RowVisitor) (needsMore bool) {
+	return rows.PatchPage(prefix, &p.selected, p.Value, p.extent, p.ValidThrough, visit)
 }
 
 // pageAssembly turns stored rows and deletes into the entry of a page.
@@ -97,13 +114,11 @@ func (t *tableRead) patchParts(prefix []byte) (_ entrytable.Entry, knownIndex fr
 			return entrytable.Entry{}, 0, partsUncovered
 		}
 		a.validFrom, knownIndex = max(a.validFrom, part.Version), min(knownIndex, max(part.ValidThrough, a.position))
-		page := lookup.Page(part.Value)
-		if outcome = partsShort; !rows.PatchPage(prefix, &part.selected, page, part.ValidThrough, a.addRow) ||
-			!page.HasMore() {
+		if outcome = partsShort; !part.visitPatchedRows(rows, prefix, a.addRow) || !lookup.Page(part.Value).HasMore() {
 			outcome = partsComplete
 			break
 		}
-		if a.IsFull() && part.ValidThrough >= a.position {
+		if a.IsFull() && part.ValidThrough >= a.position && !part.isMerged() {
 			// The stream has no later delete of the row that the upstream has seen.
 			a.MarkMore()
 			outcome = partsComplete
@@ -156,7 +171,9 @@ func (t *tableRead) acceptPart(task *keyTask, part pagePart, mayFetchMore bool) 
 		return partsUncovered
 	}
 	t.route.dataset.rows.RecordBlockedViews(&part.Answer)
-	t.pageParts = append(t.pageParts, part)
+	if t.pageParts = append(t.pageParts, part); len(t.pageParts) == 1 {
+		t.firstPart = &t.pageParts[0]
+	}
 	entry, knownIndex, outcome := t.patchParts(task.item.Key)
 	switch {
 	case outcome == partsComplete && task.item.State != lookup.StateRefused:
@@ -164,7 +181,7 @@ func (t *tableRead) acceptPart(task *keyTask, part pagePart, mayFetchMore bool) 
 	case outcome == partsShort && mayFetchMore:
 	case outcome != partsComplete:
 		t.route.dataset.cache.metrics.uncoveredFills.Inc()
-		t.acceptUnpatchedPart(task, &t.pageParts[0])
+		t.acceptUnpatchedPart(task, t.firstPart)
 		return partsUncovered
 	}
 	return outcome

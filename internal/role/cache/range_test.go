@@ -257,3 +257,30 @@ func (r *faultRun) readPages(random *rand.Rand) {
 		}
 	}
 }
+
+func TestPagesAfterLargeDeleteFetchItsRowsOnce(t *testing.T) {
+	for _, isReverse := range []bool{false, true} {
+		runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+			// The deleted values exceed keyspace.MaxReadBytes.
+			const prefix, rowCount = "strict:{u1}:", 1000
+			c.writeRange(prefix, 0, rowCount, strings.Repeat("v", 64<<10))
+			time.Sleep(time.Second)
+			setLag(c.replicas, time.Minute)
+			c.writeRange(prefix, 5, 500, "")
+			c.writeRange(prefix, 501, rowCount-5, "")
+			c.writeRange(prefix, 0, 4, "")
+			index := c.writeRange(prefix, rowCount-4, rowCount, "")
+			time.Sleep(10 * time.Second)
+			selected := lookup.Range{Limit: 3, IsReverse: isReverse}
+			require.ElementsMatch(t, []string{"00004", "00500", "00995"}, c.requireFreshPage(prefix, selected, index).suffixes)
+			for _, value := range []string{"2", "", "3"} {
+				c.writeRange(prefix, 500, 501, value)
+				index = c.writeRange(prefix, 700, 701, value)
+				readCount := c.countReplicaReads()
+				c.requireFreshPage(prefix, selected, index)
+				require.LessOrEqual(t, c.countReplicaReads()-readCount, int64(4))
+			}
+			require.Zero(t, c.source.keyCount.Load())
+		})
+	}
+}

@@ -34,6 +34,8 @@ type tableRead struct {
 	reply *fillReply
 	// pageParts are those of the last fill or escalation of a range read, which has one task.
 	pageParts []pagePart
+	// firstPart is the first of them as it arrived, which mergeParts may have replaced since.
+	firstPart *pagePart
 
 	// requiredIndex is the lowest position at which the keys can have a common as-of.
 	requiredIndex freshness.CommitIndex
@@ -48,7 +50,9 @@ type tableRead struct {
 	wasPostponed bool
 	// hasLargeValue says that a shared fill has no room for one of the keys.
 	hasLargeValue bool
-	cause         failure
+	// isCommonFillDue is the last result of needsCommonFill, and hasCommonFill says that the fill has been tried.
+	isCommonFillDue, hasCommonFill bool
+	cause                          failure
 }
 
 // keyTask is one key of a tableRead. Its item holds the best answer so far.
@@ -87,6 +91,10 @@ func (t *tableRead) takeAction() {
 	if next == actionFill && t.isRange {
 		d.store.Unlock()
 		p.cache.startWork(t.fillPage)
+		return
+	} else if next == actionFill && t.isCommonFillDue {
+		d.store.Unlock()
+		p.cache.startWork(t.fillAtCommonIndex)
 		return
 	} else if next == actionFill && t.needsLargeFill() {
 		d.store.Unlock()
@@ -138,6 +146,8 @@ func (t *tableRead) observeKeys() readConditions {
 		observed.needsFill = t.tasks[i].needsFill()
 	}
 	common, isAnswered := computeIntersection(t.selectOpenTasks())
+	t.isCommonFillDue = common.IsEmpty() && t.needsCommonFill(floor)
+	observed.needsFill = observed.needsFill || t.isCommonFillDue
 	t.requiredIndex = max(floor, common.From)
 	observed.isComplete = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment)
 	observed.isAhead = !isAnswered && t.requiredIndex > d.rows.GetPosition()
@@ -164,7 +174,7 @@ func (t *tableRead) renewAnswer(task *keyTask) {
 	d, item := t.route.dataset, task.item
 	entry, knownIndex := convertAnswer(&item.Answer), item.ValidThrough
 	switch {
-	case item.State == lookup.StateRefused || d.rows.FollowsUnseenStatus(&item.Answer):
+	case item.State == lookup.StateRefused || d.rows.FollowsUnseenStatus(&item.Answer) || t.hasCommonFill && t.isBeforeWindow(item):
 		return
 	case item.State == lookup.StateAnswered && !d.hasSwitchAfter(item.Key, knownIndex) &&
 		d.rows.PatchEntry(task.hash, item.Key, knownIndex, &entry):
@@ -282,7 +292,7 @@ func (t *tableRead) moveValues() {
 func (t *tableRead) release() {
 	t.releaseReply()
 	clear(t.tasks)
-	t.pageParts = nil
+	t.pageParts, t.firstPart, t.hasCommonFill = nil, nil, false
 	t.arena.Reset()
 	if cap(t.arena.Storage)+cap(t.rows.inputs.Arena.Storage) > maxPooledBytes {
 		t.arena, t.rows = lookup.Arena{}, rowComputation{}

@@ -180,3 +180,34 @@ func TestEscalatedEntryIgnoresOlderChanges(t *testing.T) {
 		require.EqualValues(t, 2, c.source.keyCount.Load())
 	})
 }
+
+func TestKeysOnBothSidesOfTruncatedWindowGetOneAsOf(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		s := c.caches[0].layout.Load().store
+		s.Lock()
+		s.maxWindowBytes = 2000
+		s.Unlock()
+		c.model.commitWrite("strict:a", "1", "strict:b", "1", "stock:a", "1", "stock:b", "1")
+		time.Sleep(time.Second)
+		setLag(c.replicas, time.Minute)
+		c.model.commitWrite("strict:large", strings.Repeat("v", 2000))
+		time.Sleep(100 * time.Millisecond)
+		index := c.model.commitWrite("strict:a", "2", "stock:a", "2")
+		readPair := func(table string, floor freshness.CommitIndex) []outcome {
+			batch := &lookup.Batch{}
+			batch.AddKey([]byte(table+":a"), floor)
+			batch.AddKey([]byte(table+":b"), floor)
+			return c.readBatch(0, batch)
+		}
+		time.Sleep(300 * time.Millisecond)
+		for _, actual := range readPair("strict", 0) {
+			require.Equal(t, freshness.StatusFresh, actual.status, actual.Reason)
+		}
+		require.Equal(t, lookup.StateRefused, readPair("strict", index)[1].State)
+		time.Sleep(5 * time.Second)
+		for _, actual := range readPair("stock", 0) {
+			require.Equal(t, freshness.StatusDegraded, actual.status, actual.Reason)
+		}
+		require.Zero(t, c.source.keyCount.Load())
+	})
+}
