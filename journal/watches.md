@@ -17,7 +17,7 @@ The options were compared by reasoning, and only the chosen ones were built.
 | --- | --- | --- |
 | Where changed values come from | The stream. Computed and staged rows are read at the change's index, pinned if the resident one is later. | Invalidate and read again: it merges the transactions of one frame, and makes every watched key resident. |
 | Keys of another shard | A follower of that shard's slots, without rows, while it has watches. | Relaying watches to the owner: two hops of polls, and a second kind of failure to merge. A cache that watches every shard gets the whole stream. |
-| The cost without watches | One lock for each segment, in `fanout.Feed`. The hit path is unchanged. | A second follower for the cache's own slots: twice the stream, at another position than the reads. |
+| The cost without watches | One lock for each segment, in [`fanout.Feed`](watch-progress-and-memory.md). The hit path is unchanged. | A second follower for the cache's own slots: twice the stream, at another position than the reads. |
 | The Go protocol | Long polls on one extra connection to each cache. Each poll is the probe of its reply, and is the back-pressure. | `stream.Follower`: a connection for each watch, and its log, snapshots and filters are by slot, not by key, view row or credential. |
 | Resuming | A reset and the current rows, from the last as-of on. | A log on each cache: one without watches would have to keep it too. |
 | A long HTTP stream's drift, 8 ms a second | A stateless probe of the cache's clock. | Reopening the stream, which is a reset every 20 s. |

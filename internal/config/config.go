@@ -15,6 +15,9 @@ import (
 // ErrInvalidKey reports a key that is too long or belongs to no configured table.
 var ErrInvalidKey = errors.New("invalid key")
 
+// ErrUnknownTable is the ErrInvalidKey of a key that another configuration can accept.
+var ErrUnknownTable = fmt.Errorf("%w: unknown table", ErrInvalidKey)
+
 // Config is a validated configuration. It is immutable once it is shared.
 type Config struct {
 	// Paths are sorted by budget, tightest first, and then by name.
@@ -168,5 +171,5 @@ func (c *Config) ResolveKey(key []byte) (*Table, error) {
 	if name == nil {
 		return nil, fmt.Errorf("%w: key=%.80q has no table, expected table:rest", ErrInvalidKey, key)
 	}
-	return nil, fmt.Errorf("%w: unknown table %.80q: no path lists it", ErrInvalidKey, name)
+	return nil, fmt.Errorf("%w %.80q: no path lists it", ErrUnknownTable, name)
 }

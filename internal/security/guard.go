@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,8 @@ type Guard struct {
 	principals atomic.Pointer[map[string]*Principal]
 	// revokedHashes are those of RevokeTokens.
 	revokedHashes map[string]bool
+	// invalidHashes holds those of every token whose revocation the node has seen.
+	invalidHashes sync.Map
 	failures      *prometheus.CounterVec
 }
 
@@ -92,6 +95,9 @@ func (g *Guard) SetCredentials(credentials []Credential) {
 	}
 	g.principals.Store(&next)
 	for hash, principal := range previous {
+		if next[hash] == nil {
+			g.invalidHashes.Store(hash, true)
+		}
 		if next[hash] != principal {
 			principal.revoke()
 		}
@@ -102,6 +108,7 @@ func (g *Guard) SetCredentials(credentials []Credential) {
 func (g *Guard) RevokeTokens(hashes []string) {
 	for _, hash := range hashes {
 		g.revokedHashes[hash] = true
+		g.invalidHashes.Store(hash, true)
 	}
 	var credentials []Credential
 	for _, principal := range *g.principals.Load() {
@@ -111,11 +118,16 @@ func (g *Guard) RevokeTokens(hashes []string) {
 }
 
 // Authenticate returns the owner of token. name is that of its credential, "default" or empty.
-// The lookup is by hash, so its timing reveals nothing of a token.
+// The lookup is by hash, so its timing reveals nothing of a token. It fails with ErrInvalidToken or, while the node may
+// lack the credential, with wire.ErrUnconfirmedToken.
 func (g *Guard) Authenticate(name, token string) (*Principal, error) {
-	principal := (*g.principals.Load())[hashToken(token)]
+	hash := hashToken(token)
+	principal := (*g.principals.Load())[hash]
 	if principal == nil || !slices.Contains([]string{"", defaultUserName, principal.credential.Name}, name) {
 		g.failures.WithLabelValues("token").Inc()
+		if _, isRevoked := g.invalidHashes.Load(hash); principal == nil && !isRevoked && g.refusesAdminTokens() {
+			return nil, wire.ErrUnconfirmedToken
+		}
 		return nil, ErrInvalidToken
 	}
 	return principal, nil
@@ -208,6 +220,9 @@ func (g *Guard) AdmitConnection(ctx context.Context, conn *wire.Conn, token stri
 	}
 	if principal, err = g.Authenticate("", token); err == nil && conn.Peer.Service == wire.ServiceSettings {
 		err = principal.CheckAdmin()
+	} else if errors.Is(err, wire.ErrUnconfirmedToken) && conn.Peer.Service == wire.ServiceSettings {
+		// The admin commands then prove their access in another way.
+		err = ErrInvalidToken
 	}
 	if err != nil {
 		return nil, err

@@ -48,7 +48,8 @@ func (g *Guard) WrapHandler(next http.Handler) http.Handler {
 		path := request.URL.Path
 		needsAdmin := !slices.Contains(credentialRoutes, path) && !strings.HasPrefix(request.URL.EscapedPath(), keyRoutePrefix)
 		// A node that has lost its disk knows no token that was added.
-		if needsAdmin && (err == nil && principal.HasToken() || errors.Is(err, ErrInvalidToken)) && g.refusesAdminTokens() {
+		if errors.Is(err, wire.ErrUnconfirmedToken) ||
+			needsAdmin && (err == nil && principal.HasToken() || errors.Is(err, ErrInvalidToken)) && g.refusesAdminTokens() {
 			writeRefusal(response, http.StatusServiceUnavailable, "UNAVAILABLE", ErrUnverifiedToken)
 			return
 		}

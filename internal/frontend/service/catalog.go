@@ -114,10 +114,10 @@ func (c *Catalog) findTable(key []byte) (*tableEntry, error) {
 // findReadTable is findTable, but returns a refusal while the cluster can have tables that c lacks.
 func (c *Catalog) findReadTable(key []byte) (*tableEntry, error) {
 	table, err := c.findTable(key)
-	switch {
+	switch reason := c.env.DescribeUnconfirmedTable(err); {
 	case err == nil:
-	case c.env.AwaitsSettings.Load():
-		err = NewRefusal(lookup.CodeUnavailable, "settings not confirmed, and under the cache's own: "+err.Error())
+	case reason != "":
+		err = NewRefusal(lookup.CodeUnavailable, reason)
 	case c.config.Restore.IsRunning || c.env.Config.Load().Restore.IsRunning:
 		err = NewRefusal(lookup.CodeUnavailable, config.RestoringReason)
 	}

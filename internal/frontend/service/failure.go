@@ -46,6 +46,9 @@ func ClassifyError(err error) *Failure {
 	if denial, isDenied := errors.AsType[*security.DeniedError](err); isDenied {
 		return &Failure{Code: ErrorCode(denial.Code), Message: denial.Reason}
 	}
+	if errors.Is(err, wire.ErrUnconfirmedToken) {
+		return &Failure{Code: CodeUnavailable, Message: err.Error()}
+	}
 	return &Failure{Code: CodeInvalid, Message: err.Error()}
 }
 

@@ -39,6 +39,8 @@ type RequestHeader struct {
 	InputsOf string
 	// HasLowPriority marks an escalation that only a tightened Budget made necessary.
 	HasLowPriority bool
+	// ForbidsEscalation keeps the keys from the source, whatever the policy of their path.
+	ForbidsEscalation bool
 	// IsSharedFill makes a stored dataset refuse the keys past MaxSharedFillBytes with CodeTooLarge.
 	IsSharedFill bool
 	// Settings, unless it is zero, is the version under which the sending cache has checked the read and will label its
@@ -70,6 +72,7 @@ const (
 	tagConfigVersion
 	tagCredentialsVersion
 	tagBlocksReplies
+	tagForbidsEscalation
 )
 
 func selectFlag(isSet bool, flag uint8) uint8 {
@@ -92,6 +95,7 @@ func (h *RequestHeader) appendHeader(buffer []byte, keyCount int) []byte {
 	buffer = codec.AppendUintField(buffer, tagConfigVersion, h.Settings.Config)
 	buffer = codec.AppendUintField(buffer, tagCredentialsVersion, h.Settings.Credentials)
 	buffer = codec.AppendBoolField(buffer, tagBlocksReplies, h.BlocksReplies)
+	buffer = codec.AppendBoolField(buffer, tagForbidsEscalation, h.ForbidsEscalation)
 	return codec.AppendUint(codec.EndFields(buffer), keyCount)
 }
 
@@ -109,6 +113,7 @@ func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount i
 		header.InputsOf, header.BlocksReplies = fields.GetString(tagInputsOf), fields.GetBool(tagBlocksReplies)
 		header.Settings.Config = fields.GetUint(tagConfigVersion)
 		header.Settings.Credentials = fields.GetUint(tagCredentialsVersion)
+		header.ForbidsEscalation = fields.GetBool(tagForbidsEscalation)
 	}
 	if header.Range.IsSet() && header.IsPinned {
 		decoder.MarkMalformed()

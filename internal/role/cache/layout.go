@@ -67,7 +67,7 @@ func (r *tableRoute) hasKey(key []byte) bool {
 	return false
 }
 
-// findTableRoute returns the route of item's key in batch, or marks the item invalid and returns nil.
+// findTableRoute returns the route of item's key in batch, or gives the item its outcome and returns nil.
 func (l *layout) findTableRoute(batch *lookup.Batch, item *lookup.Item) *tableRoute {
 	table, err := l.config.ResolveKey(item.Key)
 	if err == nil && !batch.Range.IsSet() {
@@ -85,6 +85,9 @@ func (l *layout) findTableRoute(batch *lookup.Batch, item *lookup.Item) *tableRo
 		err = fmt.Errorf("%w: table=%s is no input of view=%.80q", config.ErrInvalidKey, table.Name, batch.InputsOf)
 	}
 	item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
+	if reason := l.getBaseDataset().cache.env.DescribeUnconfirmedTable(err); reason != "" {
+		item.Refuse(reason)
+	}
 	return nil
 }
 

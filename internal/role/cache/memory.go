@@ -36,6 +36,7 @@ type store struct {
 	*rowcache.Store
 	maxWindowBytes int
 	hostBytes      int64
+	spareBytes     atomic.Int64
 	// targetBytes is the size of the latest resize. resizeMutex precedes the store's lock.
 	targetBytes atomic.Int64
 	resizeMutex sync.Mutex
@@ -79,6 +80,7 @@ func (s *store) divideMemory(env *environment.Environment, maxBytes int64) int64
 		env.Logger.Warn("cache.max_memory leaves too little of the host, so less is used", "max_memory", maxBytes, "host_bytes", hostBytes, "used_bytes", entryBytes)
 	}
 	spareBytes := hostBytes - entryBytes
+	s.spareBytes.Store(spareBytes)
 	env.ReplyMemory.LimitReplies(int(min(memory.MaxReplyBytes, max(minReplyBytes, spareBytes/replyDivisor))))
 	env.InputMemory.SetMaxBytes(int(min(memory.MaxInputBytes, max(minInputBytes, spareBytes/inputDivisor))))
 	return entryBytes

@@ -56,7 +56,7 @@ func (s *tableState) mayEscalate(hasLabeledAnswer bool) bool {
 		return view.CanEscalate
 	}
 	policy := s.route.Path.Policy
-	return policy.MayEscalate() && (policy != freshness.PolicyDegrade || !hasLabeledAnswer)
+	return policy.MayEscalate() && !s.forbidsEscalation && (policy != freshness.PolicyDegrade || !hasLabeledAnswer)
 }
 
 // refusal is the input and the outcome of describeRefusal.

@@ -32,6 +32,7 @@ type tableState struct {
 	onTargetMoment      freshness.Moment
 	group               uint16
 	isRange             bool
+	forbidsEscalation   bool
 	hitCount, missCount uint64
 	// refusal is the one that was last formatted, which most keys of a lagging table share.
 	refusal refusal
@@ -50,7 +51,7 @@ func (d *dataset) loadProgress() *freshness.Progress {
 func (s *tableState) load(current *layout, route *tableRoute, batch *lookup.Batch, now clock.Time) {
 	state := route.dataset.rows.LoadState()
 	*s = tableState{route: route, now: now, limits: route.Path.Limits.TightenBudget(batch.Budget)}
-	s.isRange = batch.Range.IsSet()
+	s.isRange, s.forbidsEscalation = batch.Range.IsSet(), batch.ForbidsEscalation
 	route.dataset.requestPace(s.limits.Budget, now)
 	s.progress, s.generation = route.dataset.cache.env.FilterProgress(state.Progress), state.Generation
 	s.status.Index, s.group = state.MinValidFrom, batch.Scope.SelectGroup(route.Index, route.View != nil)

@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
 	"github.com/betterfield/freshpath/internal/stream/fanout"
 )
@@ -34,8 +35,8 @@ type rowWatch struct {
 	// hasBacklog says that the queue has events above the position of another feed, for which no signal follows.
 	hasBacklog bool
 	load       watchLoad
-	// pageRows is zero, or the limit of a page after a shortage of tokens.
-	pageRows int
+	// readKeyCount adapts the reads of keys to the size of their values.
+	readKeyCount int
 	// releaseLoadSlot is nil except during a large load.
 	releaseLoadSlot func()
 	awaitsLoadSlot  bool
@@ -52,6 +53,12 @@ type rowWatch struct {
 	update                  rowwatch.Update
 	rows                    []rowwatch.Row
 	hasSentRows, needsReset bool
+	// addedBytes counts the rows since the last update.
+	addedBytes int
+	// Until the rows are sent, the queues' budget is charged eventBytes for those from events, and reservation holds
+	// readBytes for the others.
+	eventBytes, readBytes int
+	reservation           memory.Reservation
 	// status is that of the last watermark, or refused while the watcher lacks one for its rows.
 	status   freshness.Status
 	hasBegun bool
@@ -61,13 +68,14 @@ type rowWatch struct {
 // OpenWatch takes a request with at least one target, and keeps its keys. authorize precedes every update, for each
 // table under the current configuration.
 func (c *Cache) OpenWatch(request rowwatch.Request, authorize func(*config.Table) error) (rowwatch.Watch, error) {
-	if err := c.watches.admitWatch(request.Targets); err != nil {
+	if err := c.watches.admitWatch(request.Targets, c.layout.Load().store.spareBytes.Load()); err != nil {
 		return nil, err
 	}
 	return &rowWatch{
 		cache: c, request: request, authorize: authorize, openedAt: c.env.Clock.Now(), signals: make(chan struct{}, 1),
 		minAsOf: request.Floor, hasSentRows: request.IsResumed, status: freshness.StatusRefused,
-		timer: time.NewTimer(rowwatch.MaxInterval),
+		timer: time.NewTimer(rowwatch.MaxInterval), readKeyCount: maxWatchReadKeys,
+		reservation: memory.Reservation{Budget: &c.watches.rowBudget},
 	}, nil
 }
 
@@ -75,6 +83,7 @@ func (c *Cache) OpenWatch(request rowwatch.Request, authorize func(*config.Table
 func (w *rowWatch) Close() {
 	w.discardState()
 	w.endLargeLoad()
+	w.releaseMemory()
 	if w.plan != nil {
 		w.plan.releaseFeeds()
 	}
@@ -84,6 +93,7 @@ func (w *rowWatch) Close() {
 
 // ReadUpdate implements rowwatch.Watch.
 func (w *rowWatch) ReadUpdate(ctx context.Context, interval time.Duration) (rowwatch.Update, error) {
+	w.releaseMemory()
 	dueAt := w.cache.env.Clock.Now().Add(interval)
 	// A watch that is up to date has nothing to do before its next signal.
 	for isIdle := w.status == freshness.StatusFresh && !w.hasBacklog; ; isIdle = false {
@@ -148,12 +158,14 @@ func (w *rowWatch) followLayout() error {
 func (w *rowWatch) appendSteps(ctx context.Context, dueAt clock.Time) (<-chan struct{}, error) {
 	c := w.cache
 	if c.env.AwaitsSettings.Load() || c.awaitsSettings.Load() {
-		w.retryAt = c.env.Clock.Now().Add(minLoadRetryDelay)
-		w.loadRefusal.Refuse(awaitedSettingsReason)
-		w.refuseIfDue(dueAt, failure{reason: awaitedSettingsReason})
+		w.waitForSettings(dueAt, awaitedSettingsReason)
 		return nil, nil
 	}
 	if err := w.followLayout(); err != nil {
+		if reason := c.env.DescribeUnconfirmedTable(err); reason != "" {
+			w.waitForSettings(dueAt, reason)
+			return nil, nil
+		}
 		return nil, err
 	}
 	if w.plan.refusal.code == lookup.CodeOtherDefinition {
@@ -168,17 +180,31 @@ func (w *rowWatch) appendSteps(ctx context.Context, dueAt clock.Time) (<-chan st
 		w.refuseIfDue(dueAt, cause)
 		return observed.progressChanged, nil
 	}
-	if w.queue == nil && (w.awaitsLoadSlot || observed.now < w.retryAt) {
+	if w.queue != nil && w.load.isComplete() {
+		return w.passChanges(ctx, &observed, dueAt)
+	}
+	if w.awaitsLoadSlot || observed.now < w.retryAt {
 		w.refuseIfDue(dueAt, failure{w.loadRefusal.Code, w.loadRefusal.Reason})
 		return nil, nil
 	}
 	if w.queue == nil {
 		w.beginLoad()
+	} else if w.queue.IsBroken() {
+		return w.handleBrokenQueue(ctx, dueAt)
 	}
-	if w.load.isComplete() {
-		return w.passChanges(ctx, &observed, dueAt)
+	for _, feed := range w.plan.feeds {
+		// A read would wait for its floor without a watermark.
+		if position, floor := feed.GetPosition(), w.load.floors[feed.dataset]; position < floor {
+			feed.Tracker.RequestPosition(floor)
+			w.refuseIfDue(dueAt, describeLag(position, floor))
+			return observed.progressChanged, nil
+		}
 	}
 	if refusal := w.continueLoad(ctx); refusal != nil {
+		// The cache of another shard can lag too, and would never reach the floors of ever new loads.
+		if refusal.Code != lookup.CodeFloorNotReached && refusal.Code != lookup.CodeDeadlineExceeded {
+			w.discardState()
+		}
 		return w.handleRefusal(ctx, refusal, dueAt)
 	}
 	if !w.load.isComplete() {
@@ -186,6 +212,12 @@ func (w *rowWatch) appendSteps(ctx context.Context, dueAt clock.Time) (<-chan st
 		return nil, nil
 	}
 	return w.appendSteps(ctx, dueAt)
+}
+
+func (w *rowWatch) waitForSettings(dueAt clock.Time, reason string) {
+	w.retryAt = w.cache.env.Clock.Now().Add(minLoadRetryDelay)
+	w.loadRefusal.Refuse(reason)
+	w.refuseIfDue(dueAt, failure{reason: reason})
 }
 
 func (w *rowWatch) handleRefusal(
@@ -196,7 +228,6 @@ func (w *rowWatch) handleRefusal(
 	if refusal.State == lookup.StateInvalid {
 		return nil, &rowwatch.TargetError{Index: w.failedTargetIndex, Err: errors.New(refusal.Reason)}
 	}
-	w.discardState()
 	if w.loadRefusal = *refusal; !w.awaitsLoadSlot {
 		w.retryDelay = min(max(2*w.retryDelay, minLoadRetryDelay), maxLoadRetryDelay)
 		w.retryAt = w.cache.env.Clock.Now().Add(w.retryDelay)
@@ -205,27 +236,53 @@ func (w *rowWatch) handleRefusal(
 	return nil, ctx.Err()
 }
 
+// handleBrokenQueue loads the rows again: at once after a state, and otherwise after a delay.
+func (w *rowWatch) handleBrokenQueue(ctx context.Context, dueAt clock.Time) (<-chan struct{}, error) {
+	hadState := w.status != freshness.StatusRefused
+	w.cache.watches.reloadCount.Add(1)
+	if w.discardState(); hadState {
+		return w.appendSteps(ctx, dueAt)
+	}
+	var refusal lookup.Answer
+	refusal.Refuse("the watch has lost changes, and loads its rows again")
+	return w.handleRefusal(ctx, &refusal, dueAt)
+}
+
 // passChanges follows a complete load.
 func (w *rowWatch) passChanges(
 	ctx context.Context, observed *watchObservation, dueAt clock.Time,
 ) (<-chan struct{}, error) {
-	taken := w.queue.TakeEvents(observed.position)
-	if taken.IsBroken {
-		w.cache.watches.reloadCount.Add(1)
-		w.discardState()
-		return w.appendSteps(ctx, dueAt)
+	// Changed rows that took several updates get their watermark first, because the later events may take as many.
+	if w.load.through >= max(1, w.minAsOf) {
+		w.rewindObservation(observed, w.load.through)
 	}
+	taken := w.queue.TakeEvents(observed.position)
+	if w.load.through, w.eventBytes = 0, w.eventBytes+taken.ByteCount; taken.IsBroken {
+		return w.handleBrokenQueue(ctx, dueAt)
+	}
+	w.rewindObservation(observed, taken.Through)
 	w.minAsOf = max(w.minAsOf, taken.MergedThrough)
 	if refusal := w.addEvents(ctx, taken.Events, observed); refusal != nil {
+		w.discardState()
 		return w.handleRefusal(ctx, refusal, dueAt)
 	}
 	if taken.NextIndex != 0 || w.minAsOf > observed.position {
 		w.requestPosition(max(taken.NextIndex, w.minAsOf))
 	}
-	if w.minAsOf > observed.position {
+	switch {
+	case !w.load.isComplete():
+		w.load.through, w.status = observed.position, freshness.StatusRefused
+		w.endStep(lookup.Answer{})
+	case w.minAsOf > observed.position:
 		w.status = freshness.StatusRefused
-		w.refuseIfDue(dueAt, w.describeLag(observed))
-	} else if len(w.rows)+len(w.update.Steps) > 0 || w.needsReset || observed.status != w.status || observed.now >= dueAt {
+		w.refuseIfDue(dueAt, describeLag(observed.position, w.minAsOf))
+	case observed.status == freshness.StatusRefused:
+		// The events have no later state yet, so their rows must not accumulate.
+		if w.status = freshness.StatusRefused; len(w.rows) > 0 {
+			w.endStep(lookup.Answer{})
+		}
+		w.refuseIfDue(dueAt, w.describeAge(observed))
+	case len(w.rows)+len(w.update.Steps) > 0 || w.needsReset || observed.status != w.status || observed.now >= dueAt:
 		asOf, moment, _ := observed.progress.ComputeStamp(observed.base, w.minAsOf, 0)
 		watermark := w.buildWatermark(asOf, observed.position, moment)
 		w.minAsOf, w.status, w.hasBegun, w.retryDelay = asOf, observed.status, true, 0
@@ -292,16 +349,21 @@ func (w *rowWatch) observeFeeds() (o watchObservation) {
 		if progress = env.FilterProgress(progress); !progress.IsUsableUnder(p.layout.settings) {
 			progress = &freshness.Progress{Position: progress.Position}
 		}
-		position := feed.GetPosition()
+		position := feed.WaitForDispatch(progress.Position)
 		if o.progress == nil || position < o.position ||
 			position == o.position && progress.Newest.Moment > o.progress.Newest.Moment {
 			o.position, o.tracker, o.progress, o.progressChanged = position, feed.Tracker, progress, changed
 		}
 	}
 	w.minAsOf, o.base = max(w.minAsOf, p.computeMinAsOf()), o.progress.SelectBase(o.now, p.limits.Budget)
-	newest := w.buildWatermark(0, 0, o.progress.Newest.Moment)
-	o.status, o.age = newest.Classify(o.now, w.request.Reserve)
+	w.classifyObservation(&o)
 	return o
+}
+
+func (w *rowWatch) classifyObservation(o *watchObservation) {
+	newest := w.buildWatermark(0, 0, o.progress.Newest.Moment)
+	o.now = w.cache.env.Clock.Now()
+	o.status, o.age = newest.Classify(o.now, w.request.Reserve)
 }
 
 // findRefusal returns why no rows may be read or sent now, or the zero value.
@@ -316,9 +378,8 @@ func (w *rowWatch) findRefusal(observed *watchObservation, dueAt clock.Time) fai
 	case w.plan.layout.config.Restore.Gap.Contains(w.request.Floor):
 		return failure{lookup.CodeInvalidFloor, lostFloorReason}
 	case observed.status == freshness.StatusRefused || observed.status != freshness.StatusFresh && awaitsFresh:
-		newest := w.buildWatermark(0, 0, observed.progress.Newest.Moment)
-		return failure{lookup.CodeBudgetExceeded, newest.DescribeRefusal(observed.age)}
-	case observed.position >= max(1, w.minAsOf):
+		return w.describeAge(observed)
+	case observed.position >= max(1, w.minAsOf) || !w.load.isComplete():
 		return failure{}
 	case w.request.Floor > observed.position && observed.progress.Newest.Moment.IsAfter(w.openedAt):
 		return failure{
@@ -327,12 +388,17 @@ func (w *rowWatch) findRefusal(observed *watchObservation, dueAt clock.Time) fai
 		}
 	default:
 		w.requestPosition(w.minAsOf)
-		return w.describeLag(observed)
+		return describeLag(observed.position, w.minAsOf)
 	}
 }
 
-func (w *rowWatch) describeLag(observed *watchObservation) failure {
-	reason := fmt.Sprintf("session floor not reached: position=%d floor=%d", observed.position, w.minAsOf)
+func (w *rowWatch) describeAge(observed *watchObservation) failure {
+	newest := w.buildWatermark(0, 0, observed.progress.Newest.Moment)
+	return failure{lookup.CodeBudgetExceeded, newest.DescribeRefusal(observed.age)}
+}
+
+func describeLag(position, floor freshness.CommitIndex) failure {
+	reason := fmt.Sprintf("session floor not reached: position=%d floor=%d", position, floor)
 	return failure{lookup.CodeFloorNotReached, reason}
 }
 

@@ -19,24 +19,24 @@ import (
 const maxUnmergedEvents = 1024
 
 // addEvents adds the rows of events to the update, with a watermark between two transactions. It returns a refused
-// answer, or nil.
+// answer, or nil. The rows that it has not read by maxUpdateBytes remain in w.load.
 func (w *rowWatch) addEvents(ctx context.Context, events []fanout.Event, observed *watchObservation) *lookup.Answer {
-	if len(events) > 0 && (w.request.IsMerged || len(events) > maxUnmergedEvents) {
-		w.minAsOf = max(w.minAsOf, events[len(events)-1].Index)
-	}
 	for len(events) > 0 {
+		if w.request.IsMerged || len(events) > maxUnmergedEvents || w.addedBytes >= maxUpdateBytes {
+			w.minAsOf = max(w.minAsOf, events[len(events)-1].Index)
+		}
 		// No watermark precedes w.minAsOf, so the transactions through it are as one.
 		index := max(w.minAsOf, events[0].Index)
 		count := sort.Search(len(events), func(i int) bool { return events[i].Index > index })
 		group := events[:count]
 		if group[0].Index != group[count-1].Index {
-			group, _ = fanout.MergeEvents(group)
+			group = fanout.MergeEvents(group)
 		}
 		w.minAsOf, events = index, events[count:]
 		if refusal := w.addChangedRows(ctx, group, min(index, observed.position)); refusal != nil {
 			return refusal
 		}
-		if len(events) > 0 && w.minAsOf < events[0].Index {
+		if len(events) > 0 && w.minAsOf < events[0].Index && w.load.isComplete() {
 			w.addEarlierWatermark(observed)
 		}
 	}
@@ -49,7 +49,7 @@ func (w *rowWatch) addChangedRows(
 	events []fanout.Event,
 	index freshness.CommitIndex,
 ) *lookup.Answer {
-	var unresolved []watchTarget
+	unresolved := w.load.rows
 	w.rows = slices.Grow(w.rows, len(events))
 	for _, event := range events {
 		if negativecontrol.IsEnabled(negativecontrol.DroppedWatchEvents) && event.Index%64 == 0 {
@@ -75,18 +75,35 @@ func (w *rowWatch) addChangedRows(
 	compareRows := func(a, b watchTarget) int { return cmp.Or(a.index-b.index, bytes.Compare(a.key, b.key)) }
 	slices.SortFunc(unresolved, compareRows)
 	unresolved = slices.CompactFunc(unresolved, func(a, b watchTarget) bool { return compareRows(a, b) == 0 })
-	return w.readRows(ctx, unresolved, index, readChangedRows)
+	w.load = watchLoad{changedAt: index}
+	w.load.setRows(unresolved, readChangedRows)
+	return w.continueLoad(ctx)
 }
 
 // addEarlierWatermark ends a step at w.minAsOf, unless the age of that index has another label than the position.
 func (w *rowWatch) addEarlierWatermark(observed *watchObservation) {
-	covering := observed.base
-	if covering.Index > w.minAsOf {
-		covering = observed.tracker.FindWatermark(w.minAsOf)
-		covering.Moment = w.cache.env.FilterMoment(covering.Moment)
-	}
-	watermark := w.buildWatermark(w.minAsOf, w.minAsOf, covering.Moment)
+	watermark := w.buildWatermark(w.minAsOf, w.minAsOf, w.findCoveringWatermark(observed, w.minAsOf).Moment)
 	if status, _ := watermark.Classify(observed.now, w.request.Reserve); status == observed.status {
 		w.endStep(watermark)
 	}
+}
+
+// findCoveringWatermark returns one that gives the age of the state at index.
+func (w *rowWatch) findCoveringWatermark(observed *watchObservation, index freshness.CommitIndex) freshness.Watermark {
+	covering := observed.base
+	if covering.Index > index {
+		covering = observed.tracker.FindWatermark(index)
+		covering.Moment = w.cache.env.FilterMoment(covering.Moment)
+	}
+	return covering
+}
+
+// rewindObservation makes observed that of the state at index, if that is earlier.
+func (w *rowWatch) rewindObservation(observed *watchObservation, index freshness.CommitIndex) {
+	if observed.position = min(observed.position, index); observed.progress.Newest.Index <= index {
+		return
+	}
+	observed.base = w.findCoveringWatermark(observed, index)
+	observed.progress = &freshness.Progress{Position: index, Newest: observed.base, HeldBack: observed.base}
+	w.classifyObservation(observed)
 }

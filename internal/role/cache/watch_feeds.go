@@ -12,6 +12,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/streaming"
@@ -24,8 +25,13 @@ const (
 	// targetUnitBytes.
 	maxWatchedTargets = 200_000
 	targetUnitBytes   = 256
-	// maxWatchQueueBytes bounds the changes that wait for all watchers.
-	maxWatchQueueBytes = 256 << 20
+	// An idle watch takes about idleWatchBytes, for its goroutine, plan and timers, and watchedUnitBytes for each unit.
+	idleWatchBytes, watchedUnitBytes = 15 << 10, 1 << 10
+	// These bound the idle watches, the changes that wait for all watchers, and the rows that were read for them. Each
+	// also has a divisor of the spare memory.
+	maxIdleWatchBytes, idleWatchDivisor   = 768 << 20, 4
+	maxWatchQueueBytes, watchQueueDivisor = 256 << 20, 8
+	maxWatchRowBytes, watchRowDivisor     = 256 << 20, 12
 	// foreignFeedLinger is how long the stream of another shard outlasts its last watch.
 	foreignFeedLinger = 10 * time.Second
 )
@@ -34,6 +40,10 @@ const (
 type watchRegistry struct {
 	watchCount, targetCount, reloadCount atomic.Int64
 	queueBudget                          fanout.Budget
+	// rowBudget is apart from that of the replies, so that slow watchers get no read refused.
+	rowBudget memory.Budget
+	// spareBytes is that from which the budgets derive.
+	spareBytes atomic.Int64
 	// loadSlots holds an element for each large load that is admitted. loadLimiter bounds their bytes.
 	loadSlots   chan struct{}
 	loadLimiter *rate.Limiter
@@ -44,7 +54,6 @@ type watchRegistry struct {
 
 func newWatchRegistry() *watchRegistry {
 	return &watchRegistry{
-		queueBudget:  fanout.Budget{MaxBytes: maxWatchQueueBytes},
 		loadSlots:    make(chan struct{}, maxLargeLoadCount),
 		loadLimiter:  rate.NewLimiter(rate.Limit(loadBytesPerProcessor*runtime.GOMAXPROCS(0)), maxUpdateBytes),
 		foreignFeeds: map[feedID]*foreignFeed{},
@@ -58,13 +67,25 @@ func countTargetUnits(targets []rowwatch.Target) (unitCount int64) {
 	return unitCount
 }
 
-func (r *watchRegistry) admitWatch(targets []rowwatch.Target) error {
-	if unitCount := countTargetUnits(targets); r.targetCount.Add(unitCount) > maxWatchedTargets {
-		r.targetCount.Add(-unitCount)
-		return fmt.Errorf("%w: a cache holds up to %d keys and prefixes", rowwatch.ErrLimit, maxWatchedTargets)
+// admitWatch also fits the budgets into spareBytes.
+func (r *watchRegistry) admitWatch(targets []rowwatch.Target, spareBytes int64) error {
+	if r.spareBytes.Load() != spareBytes {
+		r.queueBudget.MaxBytes.Store(min(maxWatchQueueBytes, spareBytes/watchQueueDivisor))
+		r.rowBudget.LimitReplies(int(min(maxWatchRowBytes, spareBytes/watchRowDivisor)))
+		r.spareBytes.Store(spareBytes)
 	}
-	r.watchCount.Add(1)
-	return nil
+	watchCount, unitCount := r.watchCount.Add(1), r.targetCount.Add(countTargetUnits(targets))
+	var err error
+	if maxBytes := min(maxIdleWatchBytes, spareBytes/idleWatchDivisor); unitCount > maxWatchedTargets {
+		err = fmt.Errorf("%w: a cache holds up to %d keys and prefixes", rowwatch.ErrLimit, maxWatchedTargets)
+	} else if watchCount*idleWatchBytes+unitCount*watchedUnitBytes > maxBytes {
+		err = fmt.Errorf("%w: watch_count=%d target_count=%d exceed max_bytes=%d",
+			rowwatch.ErrLimit, watchCount, unitCount, maxBytes)
+	}
+	if err != nil {
+		r.releaseWatch(targets)
+	}
+	return err
 }
 
 func (r *watchRegistry) releaseWatch(targets []rowwatch.Target) {

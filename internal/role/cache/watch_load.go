@@ -8,12 +8,13 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
 	"github.com/betterfield/freshpath/internal/stream/fanout"
 )
 
 const (
-	// maxUpdateBytes ends an update of a load.
+	// maxUpdateBytes ends the reads for one update, and bounds one read of several keys.
 	maxUpdateBytes = 256 << 10
 	// A load beyond maxSmallLoadBytes is large. maxLargeLoadCount of those run at a time, so that each is short and few
 	// changes queue behind it. One that has run for loadSlotLease makes room for another.
@@ -22,35 +23,52 @@ const (
 	// loadBytesPerProcessor, each second, take about a third of its time.
 	loadBytesPerProcessor = 32 << 20
 	loadSlotLease         = time.Second
-	// A read has watchReadKeys keys, or minWatchReadKeys, which fit at any size.
-	watchReadKeys, minWatchReadKeys = 64, 8
-	minPageRows                     = 16
+	maxWatchReadKeys      = 64
 	// rowOverheadBytes makes the limits count the work for a small row.
 	rowOverheadBytes = 64
 )
 
 // watchLoad reads the current rows of a watch through the ordinary read path. Each read is valid at some index from
-// floor on, and the queue has every change after floor, so together they give the state at any index that is no
-// lower than the answers' ValidFrom.
+// its floor on, and the queue has every change of its rows after that floor, so together they give the state at any
+// index that is no lower than the answers' ValidFrom. A watchLoad also reads the rows that events have changed without
+// a value. Its floors never rise, so a feed that lags reaches them.
 type watchLoad struct {
-	floor freshness.CommitIndex
-	// keys and prefixes remain to be read. page continues the first prefix.
-	keys, prefixes []watchTarget
+	// floors is nil for changed rows, which are read at changedAt.
+	floors    map[*dataset]freshness.CommitIndex
+	changedAt freshness.CommitIndex
+	// through, unless it is zero, is the index through which the events of the changed rows were taken.
+	through freshness.CommitIndex
+	// rows, which are of kind, and then prefixes remain to be read. page continues the first prefix.
+	rows, prefixes []watchTarget
+	kind           readKind
 	page           lookup.Range
-	byteCount      int
+	// rowsBytes is the memory that rows keeps until it is empty.
+	byteCount, rowsBytes int
 }
 
-func (l *watchLoad) isComplete() bool { return len(l.keys)+len(l.prefixes) == 0 }
+func (l *watchLoad) isComplete() bool { return len(l.rows)+len(l.prefixes) == 0 }
+
+func (l *watchLoad) getFloor(target watchTarget) freshness.CommitIndex {
+	return max(l.floors[target.route.dataset], l.changedAt)
+}
+
+func (l *watchLoad) setRows(rows []watchTarget, kind readKind) {
+	l.rows, l.kind, l.rowsBytes = rows, kind, 0
+	for _, row := range rows {
+		l.rowsBytes += rowOverheadBytes + len(row.key)
+	}
+}
 
 // beginLoad subscribes to every feed.
 func (w *rowWatch) beginLoad() {
 	p := w.plan
-	w.queue = &fanout.Queue{Budget: &w.cache.watches.queueBudget, Signals: w.signals, Tables: p.listStatusTables()}
-	w.load = watchLoad{floor: w.minAsOf, keys: p.keys, prefixes: p.prefixes}
+	w.queue = &fanout.Queue{Budget: &w.cache.watches.queueBudget, Signals: w.signals}
+	w.queue.Tables, w.queue.Views = p.listDependencies()
+	w.load = watchLoad{floors: map[*dataset]freshness.CommitIndex{}, rows: p.keys, prefixes: p.prefixes}
 	for _, feed := range p.feeds {
-		w.load.floor = max(w.load.floor, feed.Subscribe(w.queue, feed.selectors))
+		w.load.floors[feed.dataset] = max(w.load.floors[feed.dataset], w.minAsOf, feed.Subscribe(w.queue, feed.selectors))
 	}
-	w.minAsOf, w.needsReset = w.load.floor, w.hasSentRows
+	w.needsReset = w.hasSentRows
 }
 
 // discardState makes the watch load its rows again.
@@ -64,6 +82,9 @@ func (w *rowWatch) discardState() {
 	w.queue.Close()
 	w.queue, w.rows, w.load, w.status = nil, nil, watchLoad{}, freshness.StatusRefused
 	w.endLargeLoad()
+	if w.addedBytes = 0; len(w.update.Steps) == 0 {
+		w.releaseMemory()
+	}
 }
 
 // beginLargeLoad follows the acquisition of a slot.
@@ -83,11 +104,11 @@ func (w *rowWatch) endLargeLoad() {
 	}
 }
 
-// continueLoad adds up to about maxUpdateBytes to w.rows. It returns a refused or an invalid answer, or nil.
+// continueLoad adds rows until the update has about maxUpdateBytes. It returns a refused or an invalid answer, or nil.
 func (w *rowWatch) continueLoad(ctx context.Context) *lookup.Answer {
 	l, registry, startBytes := &w.load, w.cache.watches, w.load.byteCount
-	for !l.isComplete() && l.byteCount-startBytes < maxUpdateBytes {
-		if l.byteCount > maxSmallLoadBytes && w.releaseLoadSlot == nil {
+	for !l.isComplete() && w.addedBytes < maxUpdateBytes {
+		if l.floors != nil && l.byteCount > maxSmallLoadBytes && w.releaseLoadSlot == nil {
 			select {
 			case registry.loadSlots <- struct{}{}:
 				w.beginLargeLoad()
@@ -99,32 +120,33 @@ func (w *rowWatch) continueLoad(ctx context.Context) *lookup.Answer {
 				}
 			}
 		}
-		rowCount := len(w.rows)
-		if refusal := w.loadNextPart(ctx); refusal != nil {
+		readPart, previousBytes := w.readPage, w.addedBytes
+		if len(l.rows) > 0 {
+			readPart = w.readRows
+		}
+		if refusal := readPart(ctx); refusal != nil {
 			return refusal
 		}
-		for _, row := range w.rows[rowCount:] {
-			l.byteCount += rowOverheadBytes + len(row.Key) + len(row.Value)
+		l.byteCount += w.addedBytes - previousBytes
+		if !w.chargeReadBytes(w.addedBytes - previousBytes) {
+			return &lookup.Answer{
+				State: lookup.StateRefused, Code: lookup.CodeOverloaded, Reason: registry.rowBudget.GetRefusalReason(),
+			}
 		}
 	}
-	if w.releaseLoadSlot != nil {
+	if w.releaseLoadSlot != nil || l.through != 0 {
 		_ = registry.loadLimiter.WaitN(ctx, min(l.byteCount-startBytes, maxUpdateBytes)) // The caller checks ctx.
 	}
 	if l.isComplete() {
-		w.pageRows = 0
+		l.rows, l.floors, l.rowsBytes = nil, nil, 0
 		w.endLargeLoad()
 	}
 	return nil
 }
 
-func (w *rowWatch) loadNextPart(ctx context.Context) *lookup.Answer {
+// readPage adds the next page of the first prefix to w.rows or, for a computed view, to the rows of the load.
+func (w *rowWatch) readPage(ctx context.Context) *lookup.Answer {
 	l := &w.load
-	if len(l.keys) > 0 {
-		count := min(len(l.keys), watchReadKeys)
-		keys := l.keys[:count]
-		l.keys = l.keys[count:]
-		return w.readRows(ctx, keys, l.floor, readTargets)
-	}
 	target, batch := l.prefixes[0], w.newBatch()
 	defer batch.Arena.ReleaseValues()
 	batch.Range = l.page
@@ -133,10 +155,7 @@ func (w *rowWatch) loadNextPart(ctx context.Context) *lookup.Answer {
 		// The load can turn out to be large, and is then discarded until its turn.
 		batch.Range.Limit, batch.Range.MaxBytes = maxSmallLoadBytes/rowOverheadBytes/2, maxSmallLoadBytes
 	}
-	if w.pageRows != 0 {
-		batch.Range.Limit = min(batch.Range.Limit, w.pageRows)
-	}
-	batch.AddKey(target.storedKey, l.floor)
+	batch.AddKey(target.storedKey, l.getFloor(target))
 	if target.route.isComputed {
 		batch.InputsOf = target.route.Name
 	} else {
@@ -144,13 +163,6 @@ func (w *rowWatch) loadNextPart(ctx context.Context) *lookup.Answer {
 	}
 	lookup.Read(ctx, w.cache, batch)
 	answer := &batch.Items[0].Answer
-	// A current stream turns the code of a missing token into that of a value that was not fetched.
-	mayLackTokens := answer.Code == lookup.CodeNoToken || answer.Code == lookup.CodeUnavailable
-	if answer.State == lookup.StateRefused && mayLackTokens && batch.Range.Limit > minPageRows {
-		// An escalation takes a token for each row of its limit, and a source member can have fewer in all.
-		w.pageRows = max(batch.Range.Limit/4, minPageRows)
-		return nil
-	}
 	if answer.State != lookup.StateAnswered {
 		w.failedTargetIndex = target.index
 		return answer
@@ -174,11 +186,14 @@ func (w *rowWatch) loadNextPart(ctx context.Context) *lookup.Answer {
 	} else {
 		l.prefixes = l.prefixes[1:]
 	}
-	return w.readRows(ctx, computedRows, l.floor, readListedRows)
+	l.setRows(computedRows, readListedRows)
+	w.readBytes += l.rowsBytes
+	return nil
 }
 
 // addRow takes version zero for an absence.
 func (w *rowWatch) addRow(row watchTarget, value []byte, version freshness.CommitIndex) {
+	w.addedBytes += rowOverheadBytes + len(row.key) + len(value)
 	w.rows = append(w.rows,
 		rowwatch.Row{Key: row.key, Value: value, Found: version != 0, Version: version, TargetIndex: row.index})
 }
@@ -198,6 +213,7 @@ const (
 func (w *rowWatch) newBatch() *lookup.Batch {
 	batch := &lookup.Batch{}
 	batch.Arena.Memory.Budget, batch.Settings = &w.cache.env.ReplyMemory, w.plan.layout.settings
+	batch.ForbidsEscalation = true
 	return batch
 }
 
@@ -220,37 +236,64 @@ func (w *rowWatch) readBatch(ctx context.Context, batch *lookup.Batch, kind read
 	lookup.Read(ctx, w.cache, batch)
 }
 
-// readRows adds the rows with the keys of targets to w.rows. It returns a refused or an invalid answer, or nil.
-func (w *rowWatch) readRows(
-	ctx context.Context, targets []watchTarget, floor freshness.CommitIndex, kind readKind,
-) *lookup.Answer {
-	for keyCount := watchReadKeys; len(targets) > 0; {
-		batch := w.newBatch()
-		batch.Items = make([]lookup.Item, 0, min(keyCount, len(targets)))
-		for i, target := range targets[:min(keyCount, len(targets))] {
-			batch.AddKey(target.key, floor)
-			batch.Items[i].DefinitionID = target.route.definitionID
+// readRows moves the next rows of the load to w.rows, unless their values exceed maxUpdateBytes. The next call then
+// reads fewer. It returns a refused or an invalid answer, or nil.
+func (w *rowWatch) readRows(ctx context.Context) *lookup.Answer {
+	l, batch, previousBytes := &w.load, w.newBatch(), w.addedBytes
+	targets := l.rows[:min(w.readKeyCount, len(l.rows))]
+	batch.Items = make([]lookup.Item, 0, len(targets))
+	for i, target := range targets {
+		batch.AddKey(target.key, l.getFloor(target))
+		batch.Items[i].DefinitionID = target.route.definitionID
+	}
+	if len(targets) > 1 {
+		batch.Arena.MaxValueBytes = maxUpdateBytes
+	}
+	w.readBatch(ctx, batch, l.kind)
+	isTooLarge := func(item lookup.Item) bool { return item.Code == lookup.CodeTooLarge }
+	if i := slices.IndexFunc(batch.Items, isTooLarge); i >= 0 && len(targets) > 1 {
+		w.readKeyCount = max(1, min(i, len(targets)/2))
+		return nil
+	}
+	for i := range batch.Items {
+		// An input can have a key that no row of the view can have.
+		if item := &batch.Items[i]; item.State != lookup.StateAnswered &&
+			(item.State != lookup.StateInvalid || l.kind == readTargets) {
+			w.failedTargetIndex = targets[i].index
+			return &item.Answer
 		}
-		w.readBatch(ctx, batch, kind)
-		isTooLarge := func(item lookup.Item) bool { return item.Code == lookup.CodeTooLarge }
-		if keyCount > minWatchReadKeys && slices.ContainsFunc(batch.Items, isTooLarge) {
-			keyCount = minWatchReadKeys
-			continue
-		}
-		for i := range batch.Items {
-			switch item := &batch.Items[i]; {
-			case item.State == lookup.StateInvalid && kind != readTargets:
-				// An input has a key that no row of the view can have.
-			case item.State != lookup.StateAnswered:
-				w.failedTargetIndex = targets[i].index
-				return &item.Answer
-			default:
-				if w.minAsOf = max(w.minAsOf, item.ValidFrom); item.Found || kind != readListedRows {
-					w.addRow(targets[i], item.Value, item.Version)
-				}
+	}
+	for i := range batch.Items {
+		if item := &batch.Items[i]; item.State == lookup.StateAnswered {
+			if w.minAsOf = max(w.minAsOf, item.ValidFrom); item.Found || l.kind != readListedRows {
+				w.addRow(targets[i], item.Value, item.Version)
 			}
 		}
-		targets = targets[len(batch.Items):]
+	}
+	if l.rows = l.rows[len(targets):]; w.addedBytes-previousBytes <= maxUpdateBytes/4 {
+		w.readKeyCount = min(2*w.readKeyCount, maxWatchReadKeys)
 	}
 	return nil
+}
+
+// chargeReadBytes reports false if other watches fill the budget. maxSmallLoadBytes are always admitted.
+func (w *rowWatch) chargeReadBytes(byteCount int) bool {
+	if !w.reservation.TryResize(w.readBytes + byteCount + memory.UnchargedBytes - maxSmallLoadBytes) {
+		return false
+	}
+	w.readBytes += byteCount
+	return true
+}
+
+// releaseMemory ends the charges for the last update, which its watcher has sent.
+func (w *rowWatch) releaseMemory() {
+	keptBytes := w.load.rowsBytes
+	for _, row := range w.rows {
+		keptBytes += rowOverheadBytes + len(row.Key) + len(row.Value)
+	}
+	if w.eventBytes > keptBytes {
+		w.cache.watches.queueBudget.UsedBytes.Add(int64(keptBytes - w.eventBytes))
+	}
+	w.eventBytes, w.readBytes, w.addedBytes = min(w.eventBytes, keptBytes), min(w.readBytes, keptBytes), 0
+	w.reservation.Resize(w.readBytes + memory.UnchargedBytes - maxSmallLoadBytes)
 }

@@ -51,6 +51,7 @@ type watchInput struct {
 type watchFeed struct {
 	*fanout.Feed
 	id        feedID
+	dataset   *dataset
 	selectors []fanout.Selector
 	release   func()
 }
@@ -120,7 +121,7 @@ func (p *watchPlan) addTarget(c *Cache, route *tableRoute, target rowwatch.Targe
 		position := slices.IndexFunc(p.feeds, func(feed watchFeed) bool { return feed.id == id })
 		if position < 0 {
 			feed, release := c.acquireFeed(route.dataset, id)
-			position, p.feeds = len(p.feeds), append(p.feeds, watchFeed{Feed: feed, id: id, release: release})
+			position, p.feeds = len(p.feeds), append(p.feeds, watchFeed{Feed: feed, id: id, dataset: route.dataset, release: release})
 		}
 		feed := &p.feeds[position]
 		feed.selectors = append(
@@ -182,15 +183,18 @@ func listInputPrefixes(view *config.View, prefix []byte) ([][]byte, error) {
 	return prefixes, nil
 }
 
-// listStatusTables returns fanout.Queue.Tables. The status row of any table can block a view.
-func (p *watchPlan) listStatusTables() (names []string) {
+// listDependencies returns fanout.Queue.Tables and Views.
+func (p *watchPlan) listDependencies() (tables, views []string) {
 	for _, route := range p.routes {
-		if route.View != nil {
-			return nil
+		if tables = append(tables, route.BaseTables...); route.View != nil {
+			views = append(views, route.View.Fingerprint)
 		}
-		names = append(names, route.Name)
 	}
-	return names
+	return tables, views
+}
+
+func (p *watchPlan) hasView() bool {
+	return slices.ContainsFunc(p.routes, func(route *tableRoute) bool { return route.View != nil })
 }
 
 // continuesFrom reports whether the subscriptions and the rows of previous are those of p. Another configuration can
@@ -203,8 +207,7 @@ func (p *watchPlan) continuesFrom(previous *watchPlan) bool {
 	}
 	before, after := previous.layout.config, p.layout.config
 	return p.refusal.reason == "" && slices.EqualFunc(p.feeds, previous.feeds, isSameFeed) &&
-		(before == after || p.listStatusTables() != nil && previous.listStatusTables() != nil &&
-			before.Restore == after.Restore)
+		(before == after || !p.hasView() && !previous.hasView() && before.Restore == after.Restore)
 }
 
 // computeMinAsOf returns the lowest index that a read under the layout accepts.

@@ -221,6 +221,13 @@ func (s *socket) setUserTimeout(timeout time.Duration) {
 	s.setOption(unix.TCP_USER_TIMEOUT, int(min(timeout.Milliseconds(), math.MaxInt32)))
 }
 
+// shortenKeepAlive makes the peer state its window after each second of silence, for up to stallTimeout.
+func (s *socket) shortenKeepAlive() {
+	s.setOption(unix.TCP_KEEPCNT, int(stallTimeout/time.Second))
+	s.setOption(unix.TCP_KEEPINTVL, 1)
+	s.setOption(unix.TCP_KEEPIDLE, 1)
+}
+
 // setOption ignores errors: they mean that the socket is closed, which the next read reports.
 func (s *socket) setOption(option, value int) {
 	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value) })

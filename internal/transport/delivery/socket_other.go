@@ -48,5 +48,6 @@ func (*socket) readDropCount() uint32                { return 0 }
 func (*socket) hasUnsentOutput() bool                { return false }
 func (*socket) isPeerWindowFull() bool               { return false }
 func (*socket) shutDown()                            {}
+func (*socket) shortenKeepAlive()                    {}
 
 func (*socket) readPeerWindow() (_, _ uint64, isOpen bool) { return 0, 0, false }

@@ -18,7 +18,8 @@ const minWindowDelay, maxWindowDelay = 200 * time.Microsecond, 50 * time.Millise
 type Window struct {
 	Conn *Conn
 	// endOffset is the end of the window that the peer last stated. It does not recede.
-	endOffset uint64
+	endOffset         uint64
+	hasShortKeepAlive bool
 }
 
 // GetFreeBytes returns how much plaintext is known to fit. It takes no system call.
@@ -39,6 +40,11 @@ func (w *Window) WaitForSpace(ctx context.Context, byteCount int) error {
 		if time.Since(startedAt) > stallTimeout {
 			w.Conn.dropConnection(DropUnreadReply)
 			return os.ErrDeadlineExceeded
+		}
+		// TCP repeats no window update, and the kernel probes a closed window only while it has unsent output.
+		if delay == maxWindowDelay && !w.hasShortKeepAlive {
+			w.Conn.socket.shortenKeepAlive()
+			w.hasShortKeepAlive = true
 		}
 		if !watch.Sleep(ctx, delay) {
 			return ctx.Err()

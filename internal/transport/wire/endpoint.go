@@ -52,6 +52,10 @@ const (
 // ErrUnauthorized reports a handshake that the acceptor refused for its credential.
 var ErrUnauthorized = errors.New("unauthorized")
 
+// ErrUnconfirmedToken refuses a token that the node does not know while it may lack the settings that have added it.
+// A later attempt, or another node, can accept it.
+var ErrUnconfirmedToken = errors.New("settings not confirmed: the token is not among those that this node has")
+
 // UnauthorizedError is the text of a node's refusal of a credential.
 type UnauthorizedError string
 
@@ -301,7 +305,7 @@ func (e *Endpoint) sendHello(conn *Conn, hello Hello, rejection error) error {
 	if hello.Version = ProtocolVersion; rejection != nil {
 		hello.Error, hello.IsUnauthorized = rejection.Error(), errors.Is(rejection, ErrUnauthorized)
 	}
-	if !hello.IsUnauthorized {
+	if !hello.IsUnauthorized && !errors.Is(rejection, ErrUnconfirmedToken) {
 		hello.ClusterID, hello.Name, hello.Role, hello.Region = e.GetClusterID(), e.Self.Name, e.Self.Role, e.Self.Region
 		if hello.ServiceVersions = serviceVersions[hello.Service]; hello.Service != ServiceClient {
 			hello.ClusterVersion, hello.ClusterVersions = e.ClusterVersion.GetActive(), e.ClusterVersion.GetSupported()

@@ -140,7 +140,9 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, isMagicByteRe
 	}
 	if s.Guard != nil {
 		var denial error
-		if handlerCtx, denial = s.Guard.AdmitConnection(ctx, conn, token); denial != nil {
+		if handlerCtx, denial = s.Guard.AdmitConnection(ctx, conn, token); errors.Is(denial, ErrUnconfirmedToken) {
+			rejection = denial
+		} else if denial != nil {
 			rejection = UnauthorizedError(denial.Error())
 		}
 	}
