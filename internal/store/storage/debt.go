@@ -36,7 +36,9 @@ func (g *generation) computeDepth(metrics *pebble.Metrics) int64 {
 	if metrics.Compact.NumInProgress == 0 {
 		return int64(level.Sublevels)
 	}
-	return max(int64(level.Sublevels), maxSublevelCount*level.TablesSize/max(1, g.readAvailableBytes()))
+	depth := maxSublevelCount * level.TablesSize / max(1, g.readAvailableBytes())
+	// The bulk pause rises with the depth, and must stay short.
+	return max(int64(level.Sublevels), min(depth, maxSublevelCount+1))
 }
 
 // trackSublevels follows a flush, and returns when level 0 is shallow. Pebble's metrics can wait for the disk, so the

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -46,4 +47,16 @@ func TestBulkPauseKeepsWriterFromBlocking(t *testing.T) {
 			require.Positive(t, longestPause)
 		})
 	}
+}
+
+func TestDepthRisesAsLevelZeroApproachesTheFreeSpace(t *testing.T) {
+	disk, metrics := vfs.NewMem(), &pebble.Metrics{}
+	g := &generation{options: &Options{FileSystem: disk}}
+	metrics.Levels[0].Sublevels, metrics.Levels[0].TablesSize, metrics.Compact.NumInProgress = 3, 1<<30, 1
+	for availableBytes, expected := range map[uint64]int64{1 << 40: 3, 2 << 30: maxSublevelCount / 2, 0: maxSublevelCount + 1} {
+		disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: availableBytes})
+		require.Equal(t, expected, g.computeDepth(metrics))
+	}
+	metrics.Compact.NumInProgress = 0
+	require.EqualValues(t, 3, g.computeDepth(metrics), "no compaction would end the pause")
 }
