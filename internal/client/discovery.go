@@ -21,7 +21,7 @@ const (
 	// A client refreshes its routes every refreshInterval once it has sent minRequestsPerRefresh requests,
 	// and otherwise every idleRefreshInterval. Old routes cost a hop, because any cache answers any key.
 	refreshInterval       = 2 * time.Second
-	idleRefreshInterval   = 20 * time.Second
+	idleRefreshInterval   = discovery.IdleRefreshInterval
 	minRequestsPerRefresh = 400
 	// A client with a local cache refreshes every localCacheRefreshInterval, to renew its discovery.LocalCacheLease.
 	localCacheRefreshInterval = 500 * time.Millisecond

@@ -19,13 +19,14 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/security"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
 	minPollInterval = 50 * time.Millisecond
 	maxPollInterval = 400 * time.Millisecond
-	// clientRefreshDelay exceeds the interval at which the Go client fetches its routes.
+	// clientRefreshDelay exceeds the interval at which a busy Go client fetches its routes.
 	clientRefreshDelay = 2500 * time.Millisecond
 	// redisClientTimeout exceeds the interval at which go-redis fetches the slots without a hint.
 	redisClientTimeout = 65 * time.Second
@@ -261,8 +262,32 @@ func (f *Fleet) waitForRedisClients(ctx context.Context, nodes []topology.Node) 
 	}
 }
 
+// waitForGoClients returns once every Go client knows a remaining cache of region, or of another if none remains there.
+// A client that knows none could never refresh its routes again. Without a report, all are known after the timeout.
+func (f *Fleet) waitForGoClients(ctx context.Context, region string) {
+	caches := f.Document.Topology.SelectNodes(func(member *topology.Node) bool { return member.Role == topology.RoleCache })
+	if local := slices.DeleteFunc(slices.Clone(caches), func(cache topology.Node) bool { return cache.Region != region }); len(local) > 0 {
+		caches = local
+	}
+	isKnown := func(_ topology.Node, status node.Status) string {
+		if status.IsNewToClients {
+			return "a Go client may not know it yet"
+		}
+		return ""
+	}
+	if len(waitForStatuses(ctx, caches, 0, len(caches)-1, isKnown)) > 0 {
+		f.printLine("waiting up to %v for Go clients to learn of %s", discovery.PropagationDelay, formatNames(caches))
+		waitForStatuses(ctx, caches, discovery.PropagationDelay, len(caches)-1, isKnown)
+	}
+}
+
 func (f *Fleet) waitUntilUnused(ctx context.Context, deactivatedNodes []topology.Node) error {
 	deactivated := &topology.Map{Nodes: deactivatedNodes}
+	for _, region := range deactivated.ListRegions() {
+		if len(deactivated.ListShards(topology.RoleCache, region)) > 0 {
+			f.waitForGoClients(ctx, region)
+		}
+	}
 	if deactivated.HasRole(topology.RoleCache) && !watch.Sleep(ctx, clientRefreshDelay) {
 		return context.Cause(ctx)
 	}

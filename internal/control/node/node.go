@@ -144,6 +144,8 @@ type node struct {
 	started atomic.Pointer[startedRole]
 	// peakAgeMilliseconds is that of Status.
 	peakAgeMilliseconds atomic.Pointer[int64]
+	// propagatedAt is when every Go client knows this cache. It is nil while the cache is not active.
+	propagatedAt atomic.Pointer[time.Time]
 }
 
 // ErrAborted is the cause of Run's context that stops a source leader without a handover.

@@ -16,6 +16,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source"
 	"github.com/betterfield/freshpath/internal/role/view"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -155,6 +156,28 @@ func (n *node) startSettings() {
 	n.startTask(service.Follow)
 	n.startTask(service.Recover)
 	n.startTask(n.completeJoin)
+	if n.env.Self.Role == topology.RoleCache {
+		n.startTask(n.trackActivation)
+	}
+}
+
+// trackActivation sets n.propagatedAt. No client has an earlier topology than the first, and after a restart the time of
+// the activation is unknown.
+func (n *node) trackActivation(ctx context.Context) {
+	for ctx.Err() == nil {
+		placement, changed := n.env.Topology.Watch()
+		if self, isListed := placement.FindNode(n.env.Self.Name); !isListed || self.State != topology.StateActive {
+			n.propagatedAt.Store(nil)
+		} else if placement.Version <= 1 {
+			n.propagatedAt.CompareAndSwap(nil, new(time.Now()))
+		} else {
+			n.propagatedAt.CompareAndSwap(nil, new(time.Now().Add(discovery.PropagationDelay)))
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // restart is settings.Service.Restart.

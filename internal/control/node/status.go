@@ -70,6 +70,8 @@ type Status struct {
 	CannotCommit bool `json:"cannot_commit,omitempty"`
 	// HasRedisClients is resp.Server.HasActiveNotifiedClient.
 	HasRedisClients bool `json:"has_redis_clients,omitempty"`
+	// IsNewToClients says that a Go client may not know this cache yet.
+	IsNewToClients bool `json:"is_new_to_clients,omitempty"`
 	// Details are the role's own fields, at the top level of the document.
 	Details map[string]any `json:"-"`
 }
@@ -160,6 +162,9 @@ func (n *node) getStatus() Status {
 	}
 	if server := n.respServer.Load(); server != nil {
 		status.HasRedisClients = server.HasActiveNotifiedClient()
+	}
+	if propagatedAt := n.propagatedAt.Load(); self.Role == topology.RoleCache {
+		status.IsNewToClients = propagatedAt == nil || time.Now().Before(*propagatedAt)
 	}
 	if role.Moment != freshness.UnknownMoment {
 		status.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(role.Moment.ComputeAge(n.env.Clock.Now())))

@@ -20,6 +20,13 @@ const MethodWatch = MethodDescribe + 1
 // LocalCacheLease is the largest age of a client's settings at which its local cache serves.
 const LocalCacheLease = 2 * time.Second
 
+// IdleRefreshInterval separates the refreshes of a Go client that sends few requests.
+const IdleRefreshInterval = 20 * time.Second
+
+// PropagationDelay is the time after which such a client knows a new cache. Its margin covers the client's timer and one
+// description.
+const PropagationDelay = IdleRefreshInterval + 5*time.Second
+
 // Description is what a client needs to route keys and to keep session floors.
 type Description struct {
 	// Tag changes with the other fields.
