@@ -232,7 +232,7 @@ func (p *pendingRead) complete() {
 	for i := range batch.Items {
 		if item := &batch.Items[i]; item.Found {
 			prefetch.LoadSlice(item.Value)
-			batch.Arena.ReserveValue(&item.Answer, len(item.Value))
+			batch.Arena.ReserveValue(&item.Answer, len(item.Value)+countRepeatedPrefixBytes(batch, item))
 		}
 	}
 	if p.output == nil {

@@ -51,6 +51,15 @@ func (c *Cache) checkRangeRead(batch *lookup.Batch, prefixCount int) error {
 	return nil
 }
 
+// countRepeatedPrefixBytes returns what the keys of a reply add to the page of item, or zero for a read of keys.
+func countRepeatedPrefixBytes(batch *lookup.Batch, item *lookup.Item) int {
+	if !batch.Range.IsSet() {
+		return 0
+	}
+	rowCount, _, _ := lookup.Page(item.Value).MeasureRows()
+	return rowCount * len(item.Key)
+}
+
 // readPage reports whether item has its outcome.
 func (r *readState) readPage(item *lookup.Item) (isComplete bool) {
 	state := r.findTableState(item)
@@ -89,7 +98,8 @@ func (r *readState) readPage(item *lookup.Item) (isComplete bool) {
 			item.Answer = lookup.Answer{}
 			return false
 		}
-		if !r.batch.Arena.ReserveValue(&item.Answer, len(page)) {
+		// A reply repeats the prefix for each row.
+		if !r.batch.Arena.ReserveValue(&item.Answer, len(page)+r.page.RowCount*len(item.Key)) {
 			return true
 		}
 		item.Value = r.batch.Arena.CopyBytes(page)

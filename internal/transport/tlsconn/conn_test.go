@@ -19,6 +19,7 @@ func FuzzFeed(f *testing.F) {
 	f.Add(uint16(40_000), uint16(0), uint16(6), int32(-1))
 	f.Add(uint16(40_000), uint16(20_000), uint16(50_000), int32(-1))
 	f.Add(uint16(100), uint16(9), uint16(9), int32(30))
+	f.Add(uint16(40_023), uint16(39), uint16(93), int32(54))
 	f.Fuzz(func(t *testing.T, length, fragmentBytes, bufferBytes uint16, changedOffset int32) {
 		clientSocket, serverSocket := net.Pipe()
 		defer func() { _, _ = clientSocket.Close(), serverSocket.Close() }()
@@ -46,6 +47,9 @@ func FuzzFeed(f *testing.F) {
 			for byteCount := len(buffer); byteCount == len(buffer) && err == nil; {
 				byteCount, err = server.ReadFed(buffer)
 				actual = append(actual, buffer[:byteCount]...)
+			}
+			if err != nil {
+				break
 			}
 		}
 		require.True(t, bytes.HasPrefix(expected, actual))
