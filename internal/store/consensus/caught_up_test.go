@@ -62,7 +62,7 @@ func runForEachSlowdown(t *testing.T, delay time.Duration, test func(c *testClus
 }
 
 func TestLaggingLeaderHandsOverOnce(t *testing.T) {
-	for _, delay := range []time.Duration{1400 * time.Millisecond, stallDuration} {
+	for _, delay := range []time.Duration{650 * time.Millisecond, 1400 * time.Millisecond, stallDuration} {
 		runForEachSlowdown(t, delay, func(c *testCluster, slowDown func(*testMember)) {
 			defer startLoad(c)()
 			leader := c.findLeader()
