@@ -69,15 +69,15 @@ cache: {max_memory: 1MiB}`)}), "head", "cache")
 			time.Sleep(5 * time.Second)
 			results, err := c.dialSession("cache").GetMany(t.Context(), []string{"price:a", "stock:a"})
 			require.NoError(t, err)
-			price, stock := results[0], results[1]
-			require.NoError(t, stock.Err)
-			require.InDelta(t, 5250*time.Millisecond, stock.Age, float64(250*time.Millisecond))
-			require.Equal(t, !keepsWatermark, stock.Degraded)
-			require.Equal(t, keepsWatermark, stock.TTL > 0)
-			if keepsWatermark {
-				require.NoError(t, price.Err)
-			} else {
-				require.ErrorContains(t, price.Err, "age=unverified")
+			for _, result := range results {
+				if !keepsWatermark {
+					require.ErrorContains(t, result.Err, "age=unverified")
+					continue
+				}
+				require.NoError(t, result.Err)
+				require.InDelta(t, 5250*time.Millisecond, result.Age, float64(250*time.Millisecond))
+				require.False(t, result.Degraded)
+				require.Positive(t, result.TTL)
 			}
 		})
 	}

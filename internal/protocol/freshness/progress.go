@@ -52,11 +52,6 @@ func (p *Progress) GetNominalMoment() Moment {
 	return max(p.Newest.Moment, p.Unverified.Moment.GetNominal())
 }
 
-// SelectUnverified returns p as it would be without its verified watermarks.
-func (p *Progress) SelectUnverified() *Progress {
-	return &Progress{Position: p.Position, Newest: p.Unverified, HeldBack: p.Unverified, Unverified: p.Unverified}
-}
-
 // IsUsableUnder reports whether an answer under the settings of version may derive from p.
 func (p *Progress) IsUsableUnder(version SettingsVersion) bool {
 	return version.Covers(p.Newest.Settings) && version.Covers(p.Unverified.Settings)

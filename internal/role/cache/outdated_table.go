@@ -60,10 +60,9 @@ func (d *dataset) hasSwitchAfter(key []byte, index freshness.CommitIndex) bool {
 // stampOutdated gives an answer of an outdated table the stamp of a watermark from before that.
 func (s *tableState) stampOutdated(item *lookup.Item) {
 	last := &s.status.Watermark
-	moment := s.route.dataset.cache.env.FilterMoment(last.Moment)
-	if moment != freshness.UnknownMoment && last.Index <= item.ValidThrough && s.settings.Covers(last.Settings) &&
+	if s.mayUseMoment(last.Moment) && last.Index <= item.ValidThrough && s.settings.Covers(last.Settings) &&
 		item.ValidThrough <= s.status.LastValid.Through {
-		item.AsOf, item.Moment = max(last.Index, item.ValidFrom, item.Floor), moment
+		item.AsOf, item.Moment = max(last.Index, item.ValidFrom, item.Floor), last.Moment
 	}
 }
 

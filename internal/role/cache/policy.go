@@ -96,7 +96,7 @@ func (s *tableState) describeRefusal(refused refusal) failure {
 	if refused.moment != freshness.UnknownMoment {
 		age = refused.moment.ComputeAge(s.now).Round(time.Millisecond).String()
 	}
-	if refused.moment.IsUnverified() {
+	if refused.moment.IsUnverified() || refused.moment == freshness.UnknownMoment && s.isStreamUnverified {
 		age = "unverified"
 	}
 	code, prefix, details := lookup.CodeBudgetExceeded, "freshness budget exceeded", ""

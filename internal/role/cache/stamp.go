@@ -29,10 +29,12 @@ type tableState struct {
 	// targetAge is the largest age of an answer that needs no further work.
 	targetAge time.Duration
 	// No moment from onTargetMoment on exceeds targetAge. It saves computing the age of each hit.
-	onTargetMoment      freshness.Moment
-	group               uint16
-	isRange             bool
-	forbidsEscalation   bool
+	onTargetMoment    freshness.Moment
+	group             uint16
+	isRange           bool
+	forbidsEscalation bool
+	// isStreamUnverified says that the stream's youngest watermark may omit a freeze of an upstream.
+	isStreamUnverified  bool
 	hitCount, missCount uint64
 	// refusal is the one that was last formatted, which most keys of a lagging table share.
 	refusal refusal
@@ -55,10 +57,9 @@ func (s *tableState) load(current *layout, route *tableRoute, batch *lookup.Batc
 	route.dataset.requestPace(s.limits.Budget, now)
 	s.progress, s.generation = route.dataset.cache.env.FilterProgress(state.Progress), state.Generation
 	s.status.Index, s.group = state.MinValidFrom, batch.Scope.SelectGroup(route.Index, route.View != nil)
-	if s.settings = current.selectSettings(batch); !s.progress.IsUsableUnder(s.settings) {
+	s.settings, s.isStreamUnverified = current.selectSettings(batch), s.progress.Unverified.Moment != freshness.UnknownMoment
+	if !s.progress.IsUsableUnder(s.settings) || s.isStreamUnverified && !s.progress.Newest.Moment.IsVerified() {
 		s.progress = &freshness.Progress{Position: s.progress.Position}
-	} else if s.progress.Unverified.Moment != freshness.UnknownMoment && s.needsUnverifiedAge() {
-		s.progress = s.progress.SelectUnverified()
 	}
 	if batch.IsPinned {
 		// The first round has established the age.
@@ -71,9 +72,11 @@ func (s *tableState) load(current *layout, route *tableRoute, batch *lookup.Batc
 	}
 }
 
-// needsUnverifiedAge is false once there is a verified age, because only that one cannot omit a freeze.
-func (s *tableState) needsUnverifiedAge() bool {
-	return s.limits.MaxStale > 0 && !s.progress.Newest.Moment.IsVerified()
+// mayUseMoment allows an unverified moment only while the stream's youngest watermark is verified. Otherwise nothing
+// shows that the upstreams have heard from the source since a freeze.
+func (s *tableState) mayUseMoment(moment freshness.Moment) bool {
+	return s.route.dataset.cache.env.FilterMoment(moment) != freshness.UnknownMoment &&
+		(moment.IsVerified() || !s.isStreamUnverified && s.progress.Newest.Moment.IsVerified())
 }
 
 func (s *tableState) isOnTarget(moment freshness.Moment) bool {
@@ -82,13 +85,12 @@ func (s *tableState) isOnTarget(moment freshness.Moment) bool {
 
 // mayUseStamp reports whether an answer may have the Moment of the fill or the escalation that returned entry.
 func (s *tableState) mayUseStamp(entry *entrytable.Entry) bool {
-	c, maxAge := s.route.dataset.cache, max(s.limits.Budget, s.limits.MaxStale)
+	c := s.route.dataset.cache
 	// A stored entry was escalated by another read, possibly under later settings.
 	if isStored := entry.Generation != 0; isStored && !s.settings.Covers(c.layout.Load().settings) {
 		return false
 	}
-	return c.env.FilterMoment(entry.Moment) != freshness.UnknownMoment &&
-		(!s.progress.Newest.Moment.IsUnverified() || entry.Moment.ComputeAge(s.now) <= maxAge)
+	return s.mayUseMoment(entry.Moment)
 }
 
 // answerItem answers item from an entry that is valid through the stream's position and knownIndex. The
