@@ -245,6 +245,10 @@ func (w *sessionWatch) yieldState() bool {
 			cause = &w.watermark
 		}
 		refusal := &RefusalError{Code: RefusalCode(cause.GetRefusalCode().String()), Reason: cause.DescribeRefusal(age)}
+		if cause == &w.watermark && limits.Budget > freshness.LimitsLease {
+			// That is the end of a lease, which the path's budget can exceed.
+			refusal.Reason = fmt.Sprintf("no cache has sent a watermark within the TTL of the last state: age=%v", age.Round(time.Millisecond))
+		}
 		return previous == freshness.StatusRefused || w.yield(State{}, refusal)
 	}
 	changes := w.changes

@@ -149,6 +149,9 @@ func (s *replicaStream) applyUpdate(update *rowwatch.Update, watcher *Watcher) e
 func (s *replicaStream) addRow(row rowwatch.Row) {
 	target := s.replicas[row.TargetIndex]
 	if isDropped(target) {
+		if s.loads != nil {
+			s.loads[row.TargetIndex] = replicaLoad{}
+		}
 		return
 	}
 	if s.loads != nil {
@@ -169,11 +172,13 @@ func (s *replicaStream) addRow(row rowwatch.Row) {
 	s.pending = append(s.pending, row)
 }
 
-// resizeReplica reports false, and drops target, after cause or above a limit of memory.
+// resizeReplica drops target after cause or above a limit of memory. It reports false if target is dropped.
 func (s *replicaStream) resizeReplica(target *replica, byteCount int, cause error) bool {
-	r, delta := s.owner, int64(byteCount-target.byteCount)
-	target.byteCount = byteCount
+	r, delta := s.owner, int64(byteCount)-target.byteCount.Swap(int64(byteCount))
 	switch usedBytes := r.usedBytes.Add(delta); {
+	case isDropped(target):
+		r.usedBytes.Add(-target.byteCount.Swap(0))
+		return false
 	case cause != nil:
 	case byteCount > partition.MaxBytes:
 		cause = partition.ErrTooLarge

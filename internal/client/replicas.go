@@ -55,8 +55,8 @@ type replica struct {
 	// rows is nil unless it is loaded. It is guarded by stream.mutex, as is table.
 	rows  *partition.Rows
 	table *discovery.Table
-	// byteCount is its share of Replicas.usedBytes. It belongs to the stream's goroutine.
-	byteCount int
+	// byteCount is its share of Replicas.usedBytes.
+	byteCount atomic.Int64
 	// dropCause is set once the prefix is no longer replicated.
 	dropCause atomic.Pointer[error]
 }
@@ -177,6 +177,12 @@ func (r *Replicas) RemovePrefixes(prefixes []string) {
 	}
 	r.mutex.Unlock()
 	r.dropReplicas(removed, errStopped)
+	// The stream notices the drop only after its open poll, and the caller may need the memory at once.
+	for _, next := range removed {
+		next.stream.mutex.Lock()
+		next.stream.freeRows(next)
+		next.stream.mutex.Unlock()
+	}
 }
 
 // dropReplicas leaves it to their streams to free the rows.

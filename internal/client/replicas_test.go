@@ -35,3 +35,24 @@ func TestDroppedReplicaIsNotReadUnderALaterWatermark(t *testing.T) {
 	_, isLocked = found.beginRead(routes)
 	require.False(t, isLocked)
 }
+
+func TestRemovePrefixesFreesMemoryBeforeTheNextUpdate(t *testing.T) {
+	// Without a watermark, the rows are those of an unfinished load.
+	for _, state := range []lookup.State{lookup.StateAnswered, lookup.StatePending} {
+		var replicas Replicas
+		replicas.Initialize(nil, 1<<20)
+		stream := &replicaStream{owner: &replicas}
+		removed := &replica{prefix: "price:{a}:", storedPrefix: "price:{a}:", keyPrefix: "price:{a}:", stream: stream}
+		stream.replicas, replicas.replicas[removed.prefix] = []*replica{removed}, removed
+		update := rowwatch.Update{IsReset: true, Steps: []rowwatch.Step{{
+			Rows:      []rowwatch.Row{{Key: []byte("price:{a}:1"), Found: true, Version: 1}},
+			Watermark: lookup.Answer{State: state, ValidFrom: 1, AsOf: 1, ValidThrough: 1},
+		}}}
+		require.NoError(t, stream.applyUpdate(&update, &Watcher{Tables: []*discovery.Table{{Name: "price"}}}))
+		require.Positive(t, replicas.usedBytes.Load())
+
+		replicas.RemovePrefixes([]string{removed.prefix})
+		require.Zero(t, replicas.usedBytes.Load())
+		require.Nil(t, removed.rows)
+	}
+}

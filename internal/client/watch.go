@@ -25,8 +25,10 @@ const (
 	minPollMargin = 400 * time.Millisecond
 	// firstRoundMargin is that of a new watch, until each cache has failed.
 	firstRoundMargin = 700 * time.Millisecond
+	// maxTransferDuration bounds how long large replies that keep arriving extend a poll.
+	maxTransferDuration = 30 * time.Second
 	// After all caches have failed, and between two attempts to leave one that is not fresh, a delay doubles
-	// between these.
+	// between these. It starts again when a cache returns.
 	minWatchDelay, maxWatchDelay = 100 * time.Millisecond, 2 * time.Second
 )
 
@@ -50,11 +52,13 @@ type Watcher struct {
 	// candidates are the caches to try next, and lastPeer the one that was tried last.
 	candidates []*routing.Peer
 	lastPeer   *routing.Peer
-	// failureCount counts since the last update, and peerCount is the number of caches to try.
-	failureCount, peerCount int
+	// failureCount and delayCount count since the last update, and peerCount is the number of caches to try.
+	failureCount, delayCount, peerCount int
 	// moveAt is when another cache is tried, while the current one is not fresh.
 	moveAt    time.Time
 	moveDelay time.Duration
+	// reconnected is closed once a cache has returned since the delays last started.
+	reconnected <-chan struct{}
 	// hasLostState says that a failure or a refusal has followed the last answered watermark.
 	hasLostState bool
 	// maxReplyBytes is the size of the largest reply with rows or a state.
@@ -98,6 +102,7 @@ func (w *Watcher) ResolveTables(ctx context.Context) error {
 
 // ReadUpdate returns the next update. While no cache answers, those are refusals. An error ends the watch.
 func (w *Watcher) ReadUpdate(ctx context.Context) (update rowwatch.Update, err error) {
+	w.resetDelaysIfReconnected()
 	if w.current != nil && !w.moveAt.IsZero() && time.Now().After(w.moveAt) {
 		update = w.tryOtherCache(ctx)
 	}
@@ -116,7 +121,7 @@ func (w *Watcher) ReadUpdate(ctx context.Context) (update rowwatch.Update, err e
 	case err != nil:
 		return w.handleFailure(ctx, err)
 	}
-	w.failureCount, w.last = 0, *update.GetLastWatermark()
+	w.failureCount, w.delayCount, w.last = 0, 0, *update.GetLastWatermark()
 	// A load that has begun has its slot on the cache, and a final refusal ends none.
 	w.hasLostState = w.last.State == lookup.StateRefused && !w.last.Code.IsFinal()
 	switch {
@@ -135,6 +140,12 @@ func (w *Watcher) ReadUpdate(ctx context.Context) (update rowwatch.Update, err e
 	}
 	w.planMove()
 	return update, nil
+}
+
+func (w *Watcher) resetDelaysIfReconnected() {
+	if reconnected := w.Router.watchPool.WatchReconnections(); reconnected != w.reconnected {
+		w.reconnected, w.delayCount, w.moveDelay, w.moveAt, w.candidates = reconnected, 0, 0, time.Time{}, nil
+	}
 }
 
 func (w *Watcher) convertInvalidStep(step *rowwatch.Step) error {
@@ -165,8 +176,13 @@ func (w *Watcher) handleFailure(ctx context.Context, err error) (rowwatch.Update
 		if errors.Is(err, wire.ErrUnauthorized) {
 			return rowwatch.Update{}, fmt.Errorf("freshpath: %w", err)
 		}
-		delay := min(minWatchDelay<<min(w.failureCount/w.peerCount-1, 8), maxWatchDelay)
-		watch.Sleep(ctx, delay/2+rand.N(delay/2))
+		delay := min(minWatchDelay<<min(w.delayCount/w.peerCount, 8), maxWatchDelay)
+		w.delayCount++
+		select {
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		case <-w.reconnected:
+		case <-ctx.Done():
+		}
 	}
 	var refusal lookup.Answer
 	refusal.Refuse("the watch has no cache: " + err.Error())
@@ -269,13 +285,13 @@ func (w *Watcher) sendPoll(
 		return rowwatch.Update{}, err
 	}
 	defer release()
-	ctx, cancel := context.WithTimeout(ctx, poll.Interval+margin)
+	ctx, cancel := opened.caller.WithTransferTimeout(ctx, poll.Interval+margin, margin, maxTransferDuration)
 	defer cancel()
 	// This keeps the connection from being closed as idle.
 	opened.peer.FindCaller()
 	sentAt := w.Router.clock.Now()
 	payload, err := opened.caller.Call(ctx, discovery.MethodWatch, poll.AppendTo)
-	if errors.Is(err, context.DeadlineExceeded) {
+	if err = watch.ExplainCancellation(ctx, err); errors.Is(err, context.DeadlineExceeded) {
 		opened.peer.ReportOverdue()
 	}
 	if err != nil {

@@ -229,8 +229,10 @@ func (p *Peer) endSilence(caller *wire.Caller) {
 			<-p.ejections
 		}
 	}
+	if p.link.Store(link{caller: caller}); !p.silentAt.IsZero() {
+		p.pool.reconnections.Store(struct{}{})
+	}
 	p.silentAt = time.Time{}
-	p.link.Store(link{caller: caller})
 }
 
 func (p *Peer) runConnection(ctx context.Context) error {

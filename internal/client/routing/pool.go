@@ -10,6 +10,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -42,6 +43,8 @@ type Pool struct {
 	defaultBudget ShardBudget
 	// redialCount is the number of a client's peers that are being redialed.
 	redialCount atomic.Int32
+	// reconnections is replaced whenever a silent peer answers again.
+	reconnections *watch.Value[struct{}]
 }
 
 // NewPool returns a Pool that connects on demand.
@@ -50,10 +53,16 @@ func NewPool(endpoint *wire.Endpoint, service wire.Service, nodeClock clock.Cloc
 	pool := &Pool{
 		RetryBudget: RetryBudget{windowStart: time.Now()},
 		endpoint:    endpoint, service: service, clock: nodeClock, ctx: ctx, cancel: cancel, peers: map[string]*Peer{},
-		shardBudgets: map[keyspace.SlotRange]*ShardBudget{},
+		shardBudgets: map[keyspace.SlotRange]*ShardBudget{}, reconnections: watch.NewValue(struct{}{}),
 	}
 	pool.defaultBudget.retries = &pool.RetryBudget
 	return pool
+}
+
+// WatchReconnections returns a channel that is closed when a silent Peer next answers again.
+func (p *Pool) WatchReconnections() <-chan struct{} {
+	_, reconnected := p.reconnections.Watch()
+	return reconnected
 }
 
 // GetPeer returns the Peer of address without connecting to it.

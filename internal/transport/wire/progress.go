@@ -1,11 +1,14 @@
 package wire
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
 // MeasureFrameStall returns the time since a part of a frame above readBufferBytes has last arrived. It is
@@ -15,6 +18,26 @@ func (c *Conn) MeasureFrameStall() time.Duration {
 		return time.Since(*receivedAt)
 	}
 	return math.MaxInt64
+}
+
+// WithTransferTimeout returns a context that ends after timeout, with the cause context.DeadlineExceeded. For up to
+// maxExtension longer, it waits until no part of a large frame has arrived for stallTimeout.
+func (c *Conn) WithTransferTimeout(
+	ctx context.Context, timeout, stallTimeout, maxExtension time.Duration,
+) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(timeout, func() {
+		for deadline := time.Now().Add(maxExtension); ; {
+			if delay := min(stallTimeout-c.MeasureFrameStall(), time.Until(deadline)); delay <= 0 || !watch.Sleep(ctx, delay) {
+				cancel(context.DeadlineExceeded)
+				return
+			}
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }
 
 // WrapLargeFrames makes c read each later frame above readBufferBytes through a new result of wrap.
