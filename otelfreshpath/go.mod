@@ -3,7 +3,7 @@ module github.com/betterfield/freshpath/otelfreshpath
 go 1.26.0
 
 require (
-	github.com/betterfield/freshpath v0.0.0
+	github.com/betterfield/freshpath v0.0.0-20270110060134-681ca51c54e0
 	github.com/stretchr/testify v1.12.1
 	go.opentelemetry.io/otel v1.48.0
 	go.opentelemetry.io/otel/sdk v1.48.0

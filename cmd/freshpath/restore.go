@@ -220,7 +220,11 @@ func (r *restoreRun) finishRestore(ctx context.Context, httpAddress string) erro
 		stored, err = storeState()
 	}
 	if err == nil {
-		err = cluster.Apply(ctx, settings.Change{Restore: &config.Restore{Floor: stored.Index, Gap: stored.Gap}})
+		finished := &config.Restore{Floor: stored.Index, Gaps: slices.Clip(r.header.Gaps)}
+		if stored.Gap != (config.IndexGap{}) {
+			finished.Gaps = append(finished.Gaps, stored.Gap)
+		}
+		err = cluster.Apply(ctx, settings.Change{Restore: finished})
 		if errors.Is(err, fleet.ErrUnconfirmed) {
 			return fmt.Errorf("all %d rows are restored, but %w", r.rowCount, err)
 		}

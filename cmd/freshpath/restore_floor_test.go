@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -54,4 +55,16 @@ func TestRestoreRefusesOnlyLostFloors(t *testing.T) {
 	require.Empty(t, code, "the version of a restored row")
 	_, code = waitForOutcome(reader.Header.AsOf + 1)
 	require.Equal(t, "invalid_floor", code)
+
+	secondFileName := filepath.Join(t.TempDir(), "backup")
+	c.requireSuccess("backup --timeout 1m " + secondFileName)
+	c.Stop()
+	c = startUninitializedCluster(t, localcluster.Options{ConfigFile: writeFile(t, dataConfig)})
+	c.requireSuccess("restore --timeout 1m " + secondFileName)
+	for _, floor := range []freshness.CommitIndex{reader.Header.AsOf, version} {
+		_, code = waitForOutcome(floor)
+		require.Empty(t, code, "both backups have floor=%d", floor)
+	}
+	_, code = waitForOutcome(reader.Header.AsOf + 1)
+	require.Equal(t, "invalid_floor", code, "a floor that the first restore has lost")
 }

@@ -1,6 +1,10 @@
 package config
 
-import "github.com/betterfield/freshpath/internal/protocol/freshness"
+import (
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
 
 // RestoringReason is the reason of every refusal while Restore.IsRunning.
 const RestoringReason = "a restore from a backup has not finished; if `freshpath restore` was interrupted, run it again"
@@ -12,8 +16,14 @@ type Restore struct {
 	IsRunning bool `json:"is_running,omitempty"`
 	// Floor is an index that includes every row of a finished restore. It is the lowest floor of all reads.
 	Floor freshness.CommitIndex `json:"floor,omitempty"`
-	// Gap has the indexes of the commits that the backup lacks. It is zero if an earlier release has restored the cluster.
-	Gap IndexGap `json:"gap,omitzero"`
+	// Gaps has the indexes of the commits that the backup lacks, and those that earlier restores of its cluster have
+	// lost. A restore by an earlier release has left none.
+	Gaps IndexGaps `json:"gaps,omitempty"`
+}
+
+// Equal reports whether every field is equal.
+func (r Restore) Equal(other Restore) bool {
+	return r.IsRunning == other.IsRunning && r.Floor == other.Floor && slices.Equal(r.Gaps, other.Gaps)
 }
 
 // IndexGap is the commit indexes above After and below Before.
@@ -22,7 +32,15 @@ type IndexGap struct {
 	Before freshness.CommitIndex `json:"before"`
 }
 
-// Contains is false for the zero IndexGap.
-func (g IndexGap) Contains(index freshness.CommitIndex) bool {
-	return g.After < index && index < g.Before
+// IndexGaps is immutable, and in ascending order.
+type IndexGaps []IndexGap
+
+// Contains starts with the last gap, because most floors are above it.
+func (g IndexGaps) Contains(index freshness.CommitIndex) bool {
+	for i := len(g) - 1; i >= 0 && index != 0 && index < g[i].Before; i-- {
+		if g[i].After < index {
+			return true
+		}
+	}
+	return false
 }

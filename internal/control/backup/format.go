@@ -46,6 +46,8 @@ type Header struct {
 	Typing *config.Typing `json:"typing"`
 	// RevokedHashes are those of the first tokens of the node identity, if the cluster has revoked them.
 	RevokedHashes []string `json:"revoked_token_sha256,omitempty"`
+	// Gaps are the config.Restore.Gaps of a cluster that was itself restored.
+	Gaps config.IndexGaps `json:"gaps,omitempty"`
 }
 
 // ListUntypedViews returns the config.Typing.UntypedViews of ConfigText.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -78,6 +79,10 @@ cache: {max_memory: 1MiB}`)}), "head", "cache")
 				require.InDelta(t, 5250*time.Millisecond, result.Age, float64(250*time.Millisecond))
 				require.False(t, result.Degraded)
 				require.Positive(t, result.TTL)
+			}
+			for _, err := range c.dialSession("cache").Watch(t.Context(), []freshpath.Target{freshpath.Key("stock:a")}) {
+				require.Equal(t, keepsWatermark, err == nil, "err=%v", err)
+				break
 			}
 		})
 	}

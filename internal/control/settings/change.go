@@ -106,7 +106,7 @@ func (c *Change) applyTo(current *Document, voters []string) (*Document, error) 
 			return nil, err
 		}
 	}
-	if c.Restore != nil && *c.Restore != current.Restore {
+	if c.Restore != nil && !c.Restore.Equal(current.Restore) {
 		if current.Restore.Floor != 0 {
 			return nil, errors.New("the cluster has already been restored")
 		}

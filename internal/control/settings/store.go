@@ -168,7 +168,7 @@ func (s *Store) adopt(offered *revision, isAuthoritative bool) error {
 	configuration := s.env.Config.Load()
 	isReapplied := !previous.IsProvisional() && next.ConfigVersion != previous.ConfigVersion
 	if isReapplied || next.ConfigText != previous.ConfigText || !next.Typing.Equals(configuration.Typing) ||
-		next.Restore != configuration.Restore || next.PathsVersion != configuration.PathsVersion {
+		!next.Restore.Equal(configuration.Restore) || next.PathsVersion != configuration.PathsVersion {
 		var err error
 		if configuration, err = next.ParseConfig(); err != nil {
 			s.reportFailure("cannot adopt the cluster's settings", err)

@@ -15,7 +15,7 @@ func hidePartialRestore(restore config.Restore, batch *lookup.Batch) {
 		return
 	}
 	for i := 0; restore.Floor != 0 && i < len(batch.Items); i++ {
-		if item := &batch.Items[i]; !restore.Gap.Contains(item.Floor) {
+		if item := &batch.Items[i]; !restore.Gaps.Contains(item.Floor) {
 			item.Floor = max(item.Floor, restore.Floor)
 		} else if item.State == lookup.StatePending {
 			item.RefuseWithCode(lookup.CodeInvalidFloor, lostFloorReason)

@@ -44,7 +44,7 @@ func TestFloorThatTheBackupLacksIsRefused(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
 		asOf, lostIndex, firstIndex := c.model.commitWrite("stock:a", "1"), c.model.commitWrite("stock:a", "2"), c.model.commitWrite("stock:a", "3")
 		restored := parseConfig(t, "")
-		restored.Restore = config.Restore{Floor: firstIndex, Gap: config.IndexGap{After: asOf, Before: firstIndex}}
+		restored.Restore = config.Restore{Floor: firstIndex, Gaps: config.IndexGaps{{After: asOf, Before: firstIndex}}}
 		c.caches[0].env.Config.Store(restored)
 		time.Sleep(settleDelay)
 		readWatermark := func(floor freshness.CommitIndex) lookup.Answer {

@@ -295,9 +295,14 @@ func (w *rowWatch) passChanges(
 }
 
 func (w *rowWatch) buildWatermark(asOf, validThrough freshness.CommitIndex, moment freshness.Moment) lookup.Answer {
+	limits := w.plan.limits
+	if moment.IsUnverified() {
+		// A label could omit a freeze of an upstream.
+		limits.MaxStale = 0
+	}
 	return lookup.Answer{
 		State: lookup.StateAnswered, ValidFrom: w.minAsOf, AsOf: asOf, ValidThrough: validThrough,
-		Moment: moment, Limits: w.plan.limits,
+		Moment: moment, Limits: limits,
 	}
 }
 
@@ -375,7 +380,7 @@ func (w *rowWatch) findRefusal(observed *watchObservation, dueAt clock.Time) fai
 		// The position can include the rows of a restore, which the new layout hides.
 		observed.progressChanged = closedChannel
 		return failure{reason: "the cache is changing its settings"}
-	case w.plan.layout.config.Restore.Gap.Contains(w.request.Floor):
+	case w.plan.layout.config.Restore.Gaps.Contains(w.request.Floor):
 		return failure{lookup.CodeInvalidFloor, lostFloorReason}
 	case observed.status == freshness.StatusRefused || observed.status != freshness.StatusFresh && awaitsFresh:
 		return w.describeAge(observed)

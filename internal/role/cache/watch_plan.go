@@ -207,7 +207,7 @@ func (p *watchPlan) continuesFrom(previous *watchPlan) bool {
 	}
 	before, after := previous.layout.config, p.layout.config
 	return p.refusal.reason == "" && slices.EqualFunc(p.feeds, previous.feeds, isSameFeed) &&
-		(before == after || !p.hasView() && !previous.hasView() && before.Restore == after.Restore)
+		(before == after || !p.hasView() && !previous.hasView() && before.Restore.Equal(after.Restore))
 }
 
 // computeMinAsOf returns the lowest index that a read under the layout accepts.
