@@ -29,6 +29,5 @@ And it deleted the wall times with the second node. A restarted cache then label
 
 ## Cost
 
-During a source outage, a cache that has restarted counts its downtime as age, so a tight path is refused earlier than on its siblings. Without a saved watermark it answers only on degrade paths.
-A degraded label can still omit a freeze if wall clocks are off too. The README lists that limit with its script.
-That script has one replica, and a cache whose own watermark is past `max_stale`. cd0fa5f refused there for lack of a second node, with or without a freeze.
+During a source outage, a cache that has restarted counts its downtime as age, so a tight path is refused earlier than on its siblings. Without a saved watermark it refuses every path.
+Unverified ages first labeled degraded answers there, and [omitted a freeze](bugs/unverified-age-labels-answer.md). Now only a replica's age of a miss is labeled, and only beside a verified stream.

@@ -220,11 +220,7 @@ func (r *restoreRun) finishRestore(ctx context.Context, httpAddress string) erro
 		stored, err = storeState()
 	}
 	if err == nil {
-		finished := &config.Restore{Floor: stored.Index, Gaps: slices.Clip(r.header.Gaps)}
-		if stored.Gap != (config.IndexGap{}) {
-			finished.Gaps = append(finished.Gaps, stored.Gap)
-		}
-		err = cluster.Apply(ctx, settings.Change{Restore: finished})
+		err = cluster.Apply(ctx, settings.Change{Restore: &config.Restore{Floor: stored.Index, Gaps: r.header.ListGaps(stored.Gap)}})
 		if errors.Is(err, fleet.ErrUnconfirmed) {
 			return fmt.Errorf("all %d rows are restored, but %w", r.rowCount, err)
 		}

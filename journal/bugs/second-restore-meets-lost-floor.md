@@ -1,8 +1,8 @@
-# A second restore forgets the first one's lost commits (open)
+# A second restore forgot the first one's lost commits
 
 - **Found by:** an independent test (model-labelled).
-- **Trigger:** a commit is lost in a restore. The restored cluster is backed up and restored again, for example to move it from temporary machines. A caller still has the floor.
-- **Got:** the first restored cluster refuses the floor. The second answers `fresh` with the row from before that commit, for `FGET`, `FRANGE` and `Last-Event-ID`.
-- **Cause:** `config.Restore` has one `Gap`, and a backup does not carry it.
-- **Suggested fix:** store the gaps in the backup's header, and keep a list.
-- **Test:** `test/knownbugs/testdata/history/second-restore-meets-lost-floor/run`, as an expected failure.
+- **How it showed:** a restored cluster was backed up and restored again. The first refused the floor of a lost commit, and the second answered `fresh` with the row from before it.
+- **Cause:** `config.Restore` had one gap, and a backup did not carry it.
+- **Fix:** the settings and the backup's header hold a list of gaps, to which each restore adds one.
+- **Test:** `TestRestoreRefusesOnlyLostFloors`.
+- **Cost:** about 50 bytes for each restore. 681ca51c ignores the field.

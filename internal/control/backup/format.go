@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -56,6 +57,18 @@ func (h *Header) ListUntypedViews() []string {
 		return []string{config.AllViews}
 	}
 	return h.Typing.UntypedViews
+}
+
+// ListGaps returns the config.Restore.Gaps of a cluster that has restored the backup. added is RestoreReply.Gap.
+func (h *Header) ListGaps(added config.IndexGap) config.IndexGaps {
+	if added == (config.IndexGap{}) {
+		return h.Gaps
+	}
+	if h.LowestAsOf != 0 {
+		// A shard lacks the commits above it.
+		added.After = h.LowestAsOf
+	}
+	return append(slices.Clip(h.Gaps), added)
 }
 
 // Writer writes a file.

@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/role/source/embedded"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
@@ -107,4 +108,12 @@ func TestClientsCannotCommitFromFirstStateUntilCompletion(t *testing.T) {
 		require.True(t, isComplete)
 		require.NoError(t, target.commitClientRow())
 	})
+}
+
+func TestGapsIncludeEarlierRestoresAndLaggingShards(t *testing.T) {
+	header := Header{AsOf: 108, LowestAsOf: 106, Gaps: config.IndexGaps{{After: 10, Before: 100}}}
+	gaps := header.ListGaps(config.IndexGap{After: header.AsOf, Before: 1000})
+	for floor, isLost := range map[freshness.CommitIndex]bool{0: false, 10: false, 11: true, 100: false, 106: false, 107: true, 999: true, 1000: false} {
+		require.Equal(t, isLost, gaps.Contains(floor), "floor=%d", floor)
+	}
 }

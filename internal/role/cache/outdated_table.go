@@ -15,7 +15,7 @@ import (
 // at which it was valid, so the policy of its path applies to them.
 
 // maxOutdatedWait is the age of an outdated table up to which a read that it cannot answer waits for its next state.
-const maxOutdatedWait = time.Second
+const maxOutdatedWait = 2 * time.Second
 
 func (s *tableState) isOutdated() bool { return s.status.LastValid.IsSet() }
 
