@@ -115,10 +115,11 @@ class VectorTest(unittest.TestCase):
 
         for vector in json.loads((DIRECTORY / "watch_vectors.json").read_text())["watermarks"]:
             with self.subTest(vector["name"]):
-                now_ms, probes = vector["received_at_ms"], [read_clock(vector["probe"])] if "probe" in vector else []
+                now_ms = vector["received_at_ms"]
+                readings = {name: read_clock(vector[name]) for name in ("earlier", "stream", "probe") if name in vector}
                 watch = Watch(freshpath.HttpOptions(["http://127.0.0.1"]), "", [], 0, 0.004, lambda _: None)
                 fields = vector["watermark"] | {"as_of": 1}
-                watch._watermark = date_watermark(fields, read_clock(vector["stream"]), probes, 0.004)
+                watch._watermark = date_watermark(fields, readings["stream"], readings.values(), 0.004)
                 now_ms, actual = vector["now_ms"], dict[str, Any](status="refused")
                 if isinstance(state := watch.build_item(), freshpath.State):
                     status = "degraded" if state.is_degraded else "fresh"

@@ -5,13 +5,71 @@ import hashlib
 import json
 import time
 import unittest
-from contextlib import aclosing, closing
+from contextlib import aclosing, closing, suppress
+from typing import Any
+
+from test_vectors import DIRECTORY
 
 import freshpath
 from freshpath._watch import Watch, iterate_on_loop
 
 
 class WatchTest(unittest.IsolatedAsyncioTestCase):
+    async def test_stream_vectors(self) -> None:
+        for vector in json.loads((DIRECTORY / "watch_vectors.json").read_text())["streams"]:
+            with self.subTest(vector["name"]):
+                await self.wait_for_streams(vector)
+
+    async def wait_for_streams(self, vector: dict[str, Any]) -> None:
+        """Each request reaches another clock, and each stream repeats the watermark."""
+        streams = asyncio.Semaphore(0)
+
+        async def serve_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with closing(writer), suppress(ConnectionError):
+                is_stream, arrived_at = b"/v1/watch?" in await reader.read(4096), time.monotonic()
+                head = f"HTTP/1.0 200 OK\r\nFreshpath-Clock-Id: {arrived_at}\r\nFreshpath-Clock-Ms: 0\r\n\r\n"
+                writer.write(head.encode())
+                if is_stream:
+                    streams.release()
+                while is_stream:
+                    fields = vector["watermark"] | {"held_ms": int(1000 * (time.monotonic() - arrived_at))}
+                    writer.write(f"event: watermark\ndata: {json.dumps(fields)}\n\n".encode())
+                    await writer.drain()
+                    await asyncio.sleep(0.1)
+
+        async with await asyncio.start_server(serve_request, "127.0.0.1") as server:
+            urls = [f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"] * vector["url_count"]
+            watch = Watch(freshpath.HttpOptions(urls), "", [], 0, vector["max_drift"], lambda _: None)
+            waiter = asyncio.create_task(watch.wait_for_item())
+            try:
+                async with asyncio.timeout(20):
+                    for _ in range(vector["expected_stream_count"]):
+                        await streams.acquire()
+            finally:
+                waiter.cancel()
+                await watch.close()
+
+    async def test_busy_caller_with_a_running_loop_is_refused_at_once(self) -> None:
+        fields = {"status": "fresh", "as_of": 1, "age_ms": 5000, "ttl_ms": 2000, "held_ms": 0}
+
+        async def serve_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with closing(writer):
+                await reader.read(4096)
+                writer.write(b"HTTP/1.0 200 OK\r\nFreshpath-Clock-Id: a\r\nFreshpath-Clock-Ms: 0\r\n\r\n")
+                writer.write(f"event: watermark\ndata: {json.dumps(fields)}\n\n".encode())
+
+        async with await asyncio.start_server(serve_request, "127.0.0.1") as server:
+            options = freshpath.HttpOptions([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"])
+            watch = Watch(options, "", [], 0, 0.004, lambda _: None)
+            async with asyncio.timeout(20):
+                while not isinstance(watch.build_item(), freshpath.State):
+                    await watch.wait_for_item()
+            server.close()
+            await asyncio.sleep(3)
+            await watch.wait_for_item()
+            self.assertIsInstance(watch.build_item(), freshpath.StaleError)
+            await watch.close()
+
     async def test_slow_reply_causes_a_clock_probe_at_once(self) -> None:
         was_probed = asyncio.Event()
 
@@ -67,7 +125,8 @@ class WatchTest(unittest.IsolatedAsyncioTestCase):
         async def serve_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             with closing(writer):
                 await reader.read(4096)
-                writer.write(b"HTTP/1.0 200 OK\r\nFreshpath-Clock-Id: a\r\nFreshpath-Clock-Ms: 0\r\n\r\n")
+                clock = f"Freshpath-Clock-Id: a\r\nFreshpath-Clock-Ms: {int(1000 * time.monotonic())}"
+                writer.write(f"HTTP/1.0 200 OK\r\n{clock}\r\n\r\n".encode())
                 writer.write(f"event: watermark\ndata: {json.dumps(fields)}\n\n".encode())
 
         async with await asyncio.start_server(serve_request, "127.0.0.1") as server:

@@ -74,7 +74,7 @@ export async function sendRequest(
     reply.destroy();
     throw new Error(`the server is no cache with watches: status=${reply.statusCode}`);
   }
-  return [{ clockId, clockMs: Number(clockMs), measureMs }, reply];
+  return [{ clockId, clockMs: Number(clockMs), measureMs, roundTripMs: measureMs() }, reply];
 }
 
 /** An index from 2^53 becomes a bigint. No string has its pattern, because quotes in one are escaped. */

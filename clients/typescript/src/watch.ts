@@ -13,14 +13,22 @@ import { Watermark, type ClockReading, type Label, type WatermarkFields } from "
 const retryDelayMs = 250;
 // A cache sends a watermark after half of the last one's TTL, and at least in each maxSilenceMs.
 const [maxSilenceMs, silenceMarginMs] = [1000, 400];
-// A stream that is not fresh is left after a time that doubles, so that an outage causes few reloads.
+// A stream that is not fresh is left after a time that doubles, so that an outage causes few reloads. If caches lag,
+// it doubles after a round of all URLs, and one that refuses is left at once unless it ends the round.
 const [minStaleMs, maxStaleMs] = [1000, 30_000];
 // The clock is probed after probeBudgetCount budgets, because drift adds to every age since the last probe.
 const [probeBudgetCount, maxProbeIntervalMs] = [10, 10_000];
+// Behind a load balancer most probes reach another cache. Those are repeated after this part of the interval, and the
+// stream is replaced once drift takes maxDriftBudgetShare of the budget.
+const [missedProbeIntervalShare, maxDriftBudgetShare] = [0.1, 0.25];
+// The readings of a cache's clock outlive a stream, which a freeze of that cache ends.
+const maxReadingCount = 32;
 // The delay of a stream's request adds to every age until the first probe, which is immediate after a slower reply.
 const slowReplyMs = 100;
 // A cache lowers a budget to the watermark's age plus this, because the budget can change.
 const leaseMs = 5000;
+// An event loop that is blocked for less keeps up with the watermarks that renew a lease.
+const blockedLoopMs = 2000;
 // A timer takes no longer delay.
 const maxDelayMs = 2 ** 31 - 1;
 
@@ -87,6 +95,8 @@ export class Watch {
   #latest?: Watermark;
   #refusal = new StaleError("no cache has sent a watermark", "unavailable");
   #staleLimitMs = minStaleMs;
+  #laggingCount = 0;
+  readonly #readings: ClockReading[] = [];
   #announceNews = (): void => undefined;
 
   constructor(
@@ -109,7 +119,12 @@ export class Watch {
       this.#announceNews();
     };
     this.#followCaches().then(end, end);
-    let news = this.#expectNews();
+    let [news, turnedAt, unblockedAt] = [this.#expectNews(), performance.now(), 0];
+    const recordLoopTurn = (): void => {
+      if (performance.now() - turnedAt > blockedLoopMs) unblockedAt = performance.now();
+      turnedAt = performance.now();
+    };
+    const recorder = setInterval(recordLoopTurn, blockedLoopMs / 2).unref();
     try {
       for (let expiresAt = performance.now() + replyTimeoutMs, renewalDeadline = 0; ; ) {
         await waitWithTimeout(news, Math.min(expiresAt - performance.now(), maxDelayMs));
@@ -129,10 +144,12 @@ export class Watch {
           yield new StaleError(`the watch has no state in its budget: ${this.#refusal.message}`, this.#refusal.code);
         }
         // A caller that has blocked the event loop has left the later watermarks unread.
-        const busyMs = state?.isDegraded === false ? performance.now() - busySince : 0;
+        recordLoopTurn();
+        const busyMs = state?.isDegraded === false && unblockedAt > busySince ? performance.now() - busySince : 0;
         renewalDeadline = busyMs > leaseMs / 2 ? performance.now() + Math.min(busyMs, replyTimeoutMs) : 0;
       }
     } finally {
+      clearInterval(recorder);
       signal?.removeEventListener("abort", stop);
       stop();
     }
@@ -170,7 +187,7 @@ export class Watch {
       const url = urls[(start + attempt) % urls.length].replace(/\/$/, "");
       try {
         const watchUrl = `${url}/v1/watch?${this.query}&after=${this.floor}`;
-        await this.#followStream(url, ...(await sendRequest(this.options, watchUrl, signal)));
+        if (await this.#followStream(url, ...(await sendRequest(this.options, watchUrl, signal)))) continue;
       } catch (error) {
         if ([InvalidError, UnauthorizedError, ForeignSessionError].some((type) => error instanceof type)) throw error;
         this.#refusal =
@@ -180,10 +197,12 @@ export class Watch {
     }
   }
 
-  /** Returns if the stream ends, or has not been fresh for too long. */
-  async #followStream(url: string, stream: ClockReading, reply: IncomingMessage): Promise<void> {
-    const [pending, probes, ended] = [new Changes().replaceAll(), [] as ClockReading[], new AbortController()];
-    this.#probeClock(url, stream, probes, ended.signal).catch(() => undefined);
+  /** Returns false if the stream ends or has not been fresh for too long, and true if drift requires another. */
+  async #followStream(url: string, stream: ClockReading, reply: IncomingMessage): Promise<boolean> {
+    const [pending, ended] = [new Changes().replaceAll(), new AbortController()];
+    let [hasDrifted, continuesRound] = [false, false];
+    this.#addReading(stream);
+    this.#probeClock(url, stream, ended.signal).then(() => (hasDrifted = true), () => undefined);
     let staleSince: number | undefined;
     try {
       checkClusterHash(url, reply, this.clusterId);
@@ -194,16 +213,25 @@ export class Watch {
           pending.addEvent(name, data);
           if (name !== "watermark") continue;
           const fields = data as WatermarkFields & RefusalFields;
-          const isFresh = this.#acceptWatermark(fields, pending, stream, probes);
+          const isFresh = this.#acceptWatermark(fields, pending, stream);
+          if (isFresh && hasDrifted) return true;
+          const isLagging = fields.status === "degraded" || fields.refusal_code === "budget_exceeded";
+          continuesRound = isLagging && this.#laggingCount + 1 < this.options.urls.length;
+          if (continuesRound && fields.status === "refused") {
+            this.#laggingCount++;
+            return false;
+          }
           staleSince = isFresh ? undefined : (staleSince ?? performance.now());
           timeoutMs = Math.min(isFresh ? fields.ttl_ms / 2 : Infinity, maxSilenceMs) + silenceMarginMs;
         }
         if (staleSince !== undefined && performance.now() - staleSince >= this.#staleLimitMs) {
-          this.#staleLimitMs = Math.min(2 * this.#staleLimitMs, maxStaleMs);
-          return;
+          if (continuesRound) this.#laggingCount++;
+          else [this.#staleLimitMs, this.#laggingCount] = [Math.min(2 * this.#staleLimitMs, maxStaleMs), 0];
+          return false;
         }
         reply.socket.setTimeout(timeoutMs);
       }
+      return false;
     } finally {
       ended.abort();
       reply.destroy();
@@ -211,9 +239,7 @@ export class Watch {
   }
 
   /** Returns whether it is fresh by this process's clock. */
-  #acceptWatermark(
-    fields: WatermarkFields & RefusalFields, pending: Changes, stream: ClockReading, probes: ClockReading[],
-  ): boolean {
+  #acceptWatermark(fields: WatermarkFields & RefusalFields, pending: Changes, stream: ClockReading): boolean {
     if (fields.status === "refused") {
       this.#refusal = new StaleError(fields.reason, fields.refusal_code);
       // No policy degrades a failed row, so the last state ends with its budget.
@@ -222,23 +248,33 @@ export class Watch {
       if (!this.#latest || (hasFailedRow && !this.#latest.measureLabel())) this.#announceNews();
       return false;
     }
-    this.#latest = new Watermark(fields, stream, probes, this.maxDrift);
+    this.#latest = new Watermark(fields, stream, this.#readings, this.maxDrift);
     [this.floor, this.#refusal] = [fields.as_of, new StaleError("no later watermark", "budget_exceeded")];
     this.#received.takeChanges(pending);
     this.#announceNews();
     const isFresh = this.#latest.measureLabel()?.isDegraded === false;
-    if (isFresh) this.#staleLimitMs = minStaleMs;
+    if (isFresh) [this.#staleLimitMs, this.#laggingCount] = [minStaleMs, 0];
     return isFresh;
   }
 
-  /** Rejects once signal is aborted. A failed probe is left to the stream's own timeout. */
-  async #probeClock(url: string, stream: ClockReading, probes: ClockReading[], signal: AbortSignal): Promise<never> {
-    for (let intervalMs = stream.measureMs() > slowReplyMs ? 0 : maxSilenceMs; ; ) {
+  #addReading(reading: ClockReading): void {
+    if (this.#readings.push(reading) > maxReadingCount) this.#readings.shift();
+  }
+
+  /** Returns once the probes have missed the stream's clock for too long, and rejects once signal is aborted. */
+  async #probeClock(url: string, stream: ClockReading, signal: AbortSignal): Promise<void> {
+    for (let intervalMs = stream.measureMs() > slowReplyMs ? 0 : maxSilenceMs, lastReading = stream; ; ) {
       await sleep(intervalMs, undefined, { signal });
       const [reading, reply] = await sendRequest(this.options, `${url}/v1/watch/clock`, signal).catch(() => []);
       reply?.destroy();
-      if (reading && probes.push(reading) > 4) probes.shift();
-      intervalMs = Math.min(probeBudgetCount * (this.#latest?.budgetMs ?? 0) || maxSilenceMs, maxProbeIntervalMs);
+      const budgetMs = this.#latest?.budgetMs ?? 0;
+      intervalMs = Math.min(probeBudgetCount * budgetMs || maxSilenceMs, maxProbeIntervalMs);
+      if (reading?.clockId === stream.clockId) {
+        this.#addReading((lastReading = reading));
+      } else if (budgetMs > 0) {
+        if (2 * this.maxDrift * lastReading.measureMs() > maxDriftBudgetShare * budgetMs) return;
+        intervalMs *= missedProbeIntervalShare;
+      }
     }
   }
 }

@@ -7,6 +7,17 @@ export interface ClockReading {
   clockId: string;
   clockMs: number;
   measureMs: () => number;
+  roundTripMs?: number;
+}
+
+const clockRoundingMs = 2;
+
+/** Returns how long the cache's clock has certainly stood still between two readings. Its ages omit that time. */
+function measureFreezeMs(earlier: ClockReading, later: ClockReading, maxDrift: number): number {
+  if (earlier === later) return 0;
+  const elapsedMs = earlier.measureMs() - later.measureMs() - (earlier.roundTripMs ?? 0);
+  const countedMs = later.clockMs - earlier.clockMs + clockRoundingMs;
+  return Math.max(0, elapsedMs / (1 + maxDrift) - countedMs / (1 - maxDrift));
 }
 
 export interface WatermarkFields {
@@ -31,16 +42,18 @@ export class Watermark {
   #maxStaleMs: number;
   readonly #measureAgeMs: () => number;
 
-  /** fields are those of an event that has just arrived on stream. probes are oldest first. */
-  constructor(fields: WatermarkFields, stream: ClockReading, probes: ClockReading[], maxDrift: number) {
+  /** fields are those of an event that has just arrived on stream. readings are oldest first. */
+  constructor(fields: WatermarkFields, stream: ClockReading, readings: ClockReading[], maxDrift: number) {
     const writtenAtMs = stream.clockMs + fields.held_ms;
-    const usable = probes.filter((probe) => probe.clockId === stream.clockId && probe.clockMs <= writtenAtMs);
+    const usable = readings.filter(({ clockId, clockMs }) => clockId === stream.clockId && clockMs <= writtenAtMs);
     const origin = usable.at(-1) ?? stream;
+    const earlier = usable.filter(({ clockMs }) => clockMs <= writtenAtMs - fields.age_ms).at(-1) ?? usable.at(0);
+    const ageMs = fields.age_ms + measureFreezeMs(earlier ?? origin, origin, maxDrift);
     const heldMs = Math.min(writtenAtMs - origin.clockMs, origin.measureMs());
     this.asOf = fields.as_of;
     this.budgetMs = fields.status === "fresh" ? fields.age_ms + fields.ttl_ms : 0;
     this.#maxStaleMs = fields.max_stale_ms ?? 0;
-    this.#measureAgeMs = () => Math.ceil(origin.measureMs() / (1 - maxDrift) - heldMs / (1 + maxDrift) + fields.age_ms);
+    this.#measureAgeMs = () => Math.ceil(origin.measureMs() / (1 - maxDrift) - heldMs / (1 + maxDrift) + ageMs);
   }
 
   forbidDegrading(): void {

@@ -7,6 +7,7 @@ import { readFileSync } from "node:fs";
 import { createServer as createHttpServer } from "node:http";
 import { connect, createServer, type AddressInfo, type Server, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Redis } from "ioredis";
 
@@ -27,13 +28,14 @@ interface ClockFields {
   sent_at_ms: number;
 }
 
-const { watermarks } = JSON.parse(
+const { watermarks, streams } = JSON.parse(
   readFileSync(new URL("../../../testdata/watch_vectors.json", import.meta.url), "utf8"),
 ) as {
   watermarks: {
-    name: string; stream: ClockFields; probe?: ClockFields; watermark: WatermarkFields;
+    name: string; earlier?: ClockFields; stream: ClockFields; probe?: ClockFields; watermark: WatermarkFields;
     received_at_ms: number; now_ms: number; expected: unknown;
   }[];
+  streams: { name: string; url_count: number; max_drift: number; watermark: object; expected_stream_count: number }[];
 };
 
 for (const vector of watermarks) {
@@ -41,15 +43,39 @@ for (const vector of watermarks) {
     let nowMs = vector.received_at_ms;
     const readClock = (fields: ClockFields): ClockReading =>
       ({ clockId: fields.clock_id, clockMs: fields.clock_ms, measureMs: () => nowMs - fields.sent_at_ms });
-    const watermark = new Watermark(
-      vector.watermark, readClock(vector.stream), vector.probe ? [readClock(vector.probe)] : [], 0.004,
-    );
+    const readings = [vector.earlier, vector.stream, vector.probe].flatMap((fields) => fields ? readClock(fields) : []);
+    const watermark = new Watermark(vector.watermark, readClock(vector.stream), readings, 0.004);
     nowMs = vector.now_ms;
     const label = watermark.measureLabel();
     const status = label?.isDegraded ? "degraded" : "fresh";
     assert.deepEqual(
       label ? { status, age_ms: label.ageMs, ttl_ms: label.ttlMs } : { status: "refused" }, vector.expected,
     );
+  });
+}
+
+// Each request reaches another clock, and each stream repeats the watermark.
+for (const vector of streams) {
+  await test(`stream: ${vector.name}`, { timeout: 20_000 }, async (context) => {
+    let streamCount = 0;
+    const server = createHttpServer((request, response) => {
+      const arrivedAt = performance.now();
+      response.setHeader("Freshpath-Clock-Id", arrivedAt).setHeader("Freshpath-Clock-Ms", 0).flushHeaders();
+      if (request.url === "/v1/watch/clock") return void response.end();
+      const timer = setInterval(() => {
+        const fields = { ...vector.watermark, held_ms: Math.floor(performance.now() - arrivedAt) };
+        response.write(`event: watermark\ndata: ${JSON.stringify(fields)}\n\n`);
+      }, 100);
+      response.on("close", () => clearInterval(timer));
+      if (++streamCount === vector.expected_stream_count) server.emit("finished");
+    }).listen(0, "127.0.0.1");
+    const stopped = new AbortController();
+    context.after(() => (stopped.abort(), server.close().closeAllConnections()));
+    await once(server, "listening");
+    const urls = Array<string>(vector.url_count).fill(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+    const items = new Watch({ urls }, "", "key=a", 0, vector.max_drift).iterateItems(() => undefined, stopped.signal);
+    items.next().catch(() => undefined);
+    await once(server, "finished");
   });
 }
 
@@ -112,7 +138,7 @@ await test("a failed row is refused, and not degraded", { timeout: 20_000 }, asy
 await test("a blocked event loop causes no refusal", { timeout: 20_000 }, async (context) => {
   const fields = { status: "fresh", as_of: 1, age_ms: 5000, ttl_ms: 1000, held_ms: 0 };
   const server = createHttpServer((_, response) => {
-    response.setHeader("Freshpath-Clock-Id", "a").setHeader("Freshpath-Clock-Ms", 0);
+    response.setHeader("Freshpath-Clock-Id", "a").setHeader("Freshpath-Clock-Ms", Math.floor(performance.now()));
     response.end(`event: watermark\ndata: ${JSON.stringify(fields)}\n\n`);
   }).listen(0, "127.0.0.1");
   context.after(() => server.close().closeAllConnections());
@@ -123,6 +149,23 @@ await test("a blocked event loop causes no refusal", { timeout: 20_000 }, async 
     wasBlocked = !(item instanceof StaleError);
     if (wasBlocked) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 3000);
   }
+});
+
+await test("a busy caller with a running loop is refused at once", { timeout: 20_000 }, async (context) => {
+  const fields = { status: "fresh", as_of: 1, age_ms: 5000, ttl_ms: 2000, held_ms: 0 };
+  const server = createHttpServer((_, response) => {
+    response.setHeader("Freshpath-Clock-Id", "a").setHeader("Freshpath-Clock-Ms", 0);
+    response.end(`event: watermark\ndata: ${JSON.stringify(fields)}\n\n`);
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const items = createWatch(server).iterateItems(() => undefined, context.signal);
+  context.after(() => (server.close().closeAllConnections(), items.return()));
+  while ((await items.next()).value instanceof StaleError);
+  server.close().closeAllConnections();
+  await sleep(3000);
+  // Of two timers, the earlier one fires first, also on a slow machine.
+  const item = await Promise.race([items.next(), sleep(2000, undefined, { ref: false })]);
+  assert.ok(item?.value instanceof StaleError);
 });
 
 function createSession(context: TestContext, urls: string[]): Promise<Session> {

@@ -30,11 +30,11 @@ type label struct {
 func TestWatermarkVectors(t *testing.T) {
 	var file struct {
 		Watermarks []struct {
-			Name                string
-			Stream, Probe       clockReading
-			Watermark, Expected label
-			ReceivedAt          int64 `json:"received_at_ms"`
-			Now                 int64 `json:"now_ms"`
+			Name                   string
+			Earlier, Stream, Probe clockReading
+			Watermark, Expected    label
+			ReceivedAt             int64 `json:"received_at_ms"`
+			Now                    int64 `json:"now_ms"`
 		}
 	}
 	content, err := os.ReadFile("../../../clients/testdata/watch_vectors.json")
@@ -43,6 +43,10 @@ func TestWatermarkVectors(t *testing.T) {
 	require.NotEmpty(t, file.Watermarks)
 	convert := func(count int64) time.Duration { return time.Duration(count) * time.Millisecond }
 	for _, vector := range file.Watermarks {
+		if vector.Earlier.ClockID != "" {
+			// Only an HTTP stream has readings of the cache's clock, which show a freeze.
+			continue
+		}
 		stream, probe, watermark := vector.Stream, vector.Probe, vector.Watermark
 		sentAt, held := stream.SentAt, watermark.Held
 		if probe.ClockID == stream.ClockID && probe.Clock <= stream.Clock+held {

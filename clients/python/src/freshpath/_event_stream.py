@@ -84,7 +84,7 @@ async def send_request(
                 raise await read_failure(url, head, request)
         check_cluster_hash(url, head.headers["Freshpath-Cluster-Hash"], cluster_id)
         clock_id, clock_ms = head.headers["Freshpath-Clock-Id"], int(head.headers["Freshpath-Clock-Ms"])
-        yield ClockReading(clock_id, clock_ms, head.since_request), request
+        yield ClockReading(clock_id, clock_ms, head.since_request, 1000 * head.since_request.measure_seconds()), request
 
 
 class EventReader:

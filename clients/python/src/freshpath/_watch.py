@@ -7,6 +7,7 @@ import itertools
 import random
 import threading
 import time
+from collections import deque
 from collections.abc import AsyncGenerator, Callable, Generator, Mapping
 from dataclasses import dataclass, replace
 from http.client import HTTPException
@@ -22,14 +23,22 @@ from ._watermarks import ClockReading, Watermark, date_watermark
 RETRY_DELAY_SECONDS = 0.25
 # A cache sends a watermark after half of the last one's TTL, and at least in each MAX_SILENCE_SECONDS.
 MAX_SILENCE_SECONDS, SILENCE_MARGIN_SECONDS = 1.0, 0.4
-# A stream that is not fresh is left after a time that doubles, so that an outage causes few reloads.
+# A stream that is not fresh is left after a time that doubles, so that an outage causes few reloads. If caches lag,
+# it doubles after a round of all URLs, and one that refuses is left at once unless it ends the round.
 MIN_STALE_SECONDS, MAX_STALE_SECONDS = 1.0, 30.0
 # The clock is probed after PROBE_BUDGET_COUNT budgets, because drift adds to every age since the last probe.
 PROBE_BUDGET_COUNT, MAX_PROBE_INTERVAL_SECONDS = 10, 10.0
+# Behind a load balancer most probes reach another cache. Those are repeated after this part of the interval, and the
+# stream is replaced once drift takes MAX_DRIFT_BUDGET_SHARE of the budget.
+MISSED_PROBE_INTERVAL_SHARE, MAX_DRIFT_BUDGET_SHARE = 0.1, 0.25
+# The readings of a cache's clock outlive a stream, which a freeze of that cache ends.
+MAX_READING_COUNT = 32
 # The delay of a stream's request adds to every age until the first probe, which is immediate after a slower reply.
 SLOW_REPLY_SECONDS = 0.1
 # A cache lowers a budget to the watermark's age plus this, because the budget can change.
 LEASE_MS = 5000
+# An event loop that is blocked for less keeps up with the watermarks that renew a lease.
+BLOCKED_LOOP_SECONDS = 2.0
 RETRIED_ERRORS = (OSError, HTTPException, ValueError, StaleError)
 
 
@@ -81,8 +90,11 @@ class Watch:
         self._received, self._has_news = Changes(), asyncio.Event()
         self._latest: Watermark | None = None
         self._refusal = StaleError("no cache has sent a watermark")
-        self._stale_seconds = MIN_STALE_SECONDS
+        self._stale_seconds, self._lagging_count = MIN_STALE_SECONDS, 0
+        self._readings = deque[ClockReading](maxlen=MAX_READING_COUNT)
         self._follower: asyncio.Task[None] | None = None
+        # When the event loop last ran this watch, and when it last did so after BLOCKED_LOOP_SECONDS.
+        self._turned_at = self._unblocked_at = 0.0
         self._taken = Changes()
         self._watermark: Watermark | None = None
         self._rows: dict[str, Row] = {}
@@ -94,25 +106,29 @@ class Watch:
 
     async def _follow_caches(self) -> None:
         urls = random.sample(list(self._options.urls), len(self._options.urls))
+        recorder = asyncio.create_task(self._record_loop_turns())
         try:
             for attempt, url in enumerate(itertools.cycle(urls), 1):
                 try:
                     async with send_request(
                         self._options, url, f"/v1/watch?{self._query}&after={self._floor}", self._cluster_id
                     ) as reply:
-                        await self._follow_stream(url, *reply)
+                        if await self._follow_stream(url, *reply):
+                            continue
                 except RETRIED_ERRORS as error:
                     self._refusal = error if isinstance(error, StaleError) else StaleError(f"url={url}: {error!r}")
                 if attempt % len(urls) == 0:
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
         finally:
+            recorder.cancel()
             self._has_news.set()
 
-    async def _follow_stream(self, url: str, stream: ClockReading, request: HttpRequest) -> None:
-        """Return if the stream has not been fresh for too long."""
+    async def _follow_stream(self, url: str, stream: ClockReading, request: HttpRequest) -> bool:
+        """Return False if the stream has not been fresh for too long, and True if drift requires another."""
         reader, pending, timeout_seconds, stale_since = EventReader(request), Changes(), REPLY_TIMEOUT_SECONDS, None
-        pending.replaces_all, probes = True, list[ClockReading]()
-        prober = asyncio.create_task(self._probe_clock(url, stream, probes))
+        pending.replaces_all, continues_round = True, False
+        self._readings.append(stream)
+        prober = asyncio.create_task(self._probe_clock(url, stream))
         try:
             while stale_since is None or time.monotonic() - stale_since < self._stale_seconds:
                 for name, fields in await reader.read_events(timeout_seconds):
@@ -120,17 +136,25 @@ class Watch:
                     if name != "watermark":
                         add_event(pending, name, fields)
                         continue
-                    is_fresh = self._accept_watermark(fields, pending, stream, probes)
+                    is_fresh = self._accept_watermark(fields, pending, stream)
+                    if is_fresh and prober.done():
+                        return True
+                    continues_round = is_lagging(fields) and self._lagging_count + 1 < len(self._options.urls)
+                    if continues_round and fields["status"] == "refused":
+                        self._lagging_count += 1
+                        return False
                     stale_since = None if is_fresh else stale_since or time.monotonic()
                     silence_seconds = fields["ttl_ms"] / 2000 if is_fresh else MAX_SILENCE_SECONDS
                     timeout_seconds = min(silence_seconds, MAX_SILENCE_SECONDS) + SILENCE_MARGIN_SECONDS
-            self._stale_seconds = min(2 * self._stale_seconds, MAX_STALE_SECONDS)
+            if continues_round:
+                self._lagging_count += 1
+            else:
+                self._stale_seconds, self._lagging_count = min(2 * self._stale_seconds, MAX_STALE_SECONDS), 0
+            return False
         finally:
             prober.cancel()
 
-    def _accept_watermark(
-        self, fields: dict[str, Any], pending: Changes, stream: ClockReading, probes: list[ClockReading]
-    ) -> bool:
+    def _accept_watermark(self, fields: dict[str, Any], pending: Changes, stream: ClockReading) -> bool:
         """Return whether it is fresh by this process's clock."""
         if fields["status"] == "refused":
             self._refusal = StaleError(fields["reason"], RefusalCode(fields["refusal_code"]))
@@ -142,32 +166,53 @@ class Watch:
                 if self._latest.measure_age_ms() > self._latest.budget_ms:
                     self._has_news.set()
             return False
-        self._latest = date_watermark(fields, stream, probes, self._max_drift)
+        self._latest = date_watermark(fields, stream, self._readings, self._max_drift)
         self._floor, self._refusal = self._latest.as_of, StaleError("no later watermark", RefusalCode.BUDGET_EXCEEDED)
         self._received.add_changes(pending)
         pending.clear()
         pending.replaces_all = False
         self._has_news.set()
         if is_fresh := self._latest.measure_age_ms() <= self._latest.budget_ms:
-            self._stale_seconds = MIN_STALE_SECONDS
+            self._stale_seconds, self._lagging_count = MIN_STALE_SECONDS, 0
         return is_fresh
 
-    async def _probe_clock(self, url: str, stream: ClockReading, probes: list[ClockReading]) -> None:
+    async def _probe_clock(self, url: str, stream: ClockReading) -> None:
+        """Return once the probes have missed the stream's clock for too long."""
         interval_seconds = 0 if stream.since_request.measure_seconds() > SLOW_REPLY_SECONDS else MAX_SILENCE_SECONDS
+        last_reading = stream
         while True:
             await asyncio.sleep(interval_seconds)
+            previous_reading = last_reading
             # The stream's own failure ends the watch.
             with contextlib.suppress(FreshpathError, *RETRIED_ERRORS):
                 async with send_request(self._options, url, "/v1/watch/clock", self._cluster_id) as (reading, _):
-                    probes[:] = [*probes[-3:], reading]
-            budget_ms = self._latest.budget_ms if self._latest else 0
-            interval_seconds = min(PROBE_BUDGET_COUNT * budget_ms / 1000 or 1, MAX_PROBE_INTERVAL_SECONDS)
+                    if reading.clock_id == stream.clock_id:
+                        self._readings.append(last_reading := reading)
+            budget_seconds = self._latest.budget_ms / 1000 if self._latest else 0
+            interval_seconds = min(PROBE_BUDGET_COUNT * budget_seconds or 1, MAX_PROBE_INTERVAL_SECONDS)
+            if last_reading is previous_reading and budget_seconds > 0:
+                drift_seconds = 2 * self._max_drift * last_reading.since_request.measure_seconds()
+                if drift_seconds > MAX_DRIFT_BUDGET_SHARE * budget_seconds:
+                    return
+                interval_seconds *= MISSED_PROBE_INTERVAL_SHARE
+
+    def _record_loop_turn(self) -> None:
+        now = time.monotonic()
+        if now - self._turned_at > BLOCKED_LOOP_SECONDS:
+            self._unblocked_at = now
+        self._turned_at = now
+
+    async def _record_loop_turns(self) -> None:
+        while True:
+            self._record_loop_turn()
+            await asyncio.sleep(BLOCKED_LOOP_SECONDS / 2)
 
     async def wait_for_item(self) -> None:
         """Return when build_item may have another item, or raise the error that ends the watch."""
         self._follower = self._follower or asyncio.create_task(self._follow_caches())
+        self._record_loop_turn()
         now, busy_since, self._busy_since = time.monotonic(), self._busy_since, None
-        if busy_since is not None and now - busy_since > LEASE_MS / 2000:
+        if busy_since is not None and now - busy_since > LEASE_MS / 2000 and self._unblocked_at > busy_since:
             # A caller that has blocked the event loop has left the later watermarks unread.
             self._renewal_deadline = now + min(now - busy_since, REPLY_TIMEOUT_SECONDS)
         with contextlib.suppress(TimeoutError):
@@ -220,6 +265,11 @@ class Watch:
                 del self._rows[key]
             else:
                 self._rows[key] = row
+
+
+def is_lagging(fields: dict[str, Any]) -> bool:
+    """Return whether a watermark says that its cache is past the budget."""
+    return bool(fields["status"] == "degraded" or fields.get("refusal_code") == RefusalCode.BUDGET_EXCEEDED)
 
 
 def add_event(pending: Changes, name: str, fields: dict[str, Any]) -> None:
