@@ -2,7 +2,9 @@
 
 import asyncio
 import json
+import socket
 import threading
+import time
 import unittest
 from typing import Any
 from unittest import mock
@@ -13,6 +15,7 @@ from redis._parsers import Encoder
 from test_vectors import VECTORS
 
 import freshpath
+from freshpath._connection import Connection
 
 CALL_COUNT = 20
 
@@ -108,3 +111,18 @@ class DeadlineTest(unittest.IsolatedAsyncioTestCase):
             with self.assertRaises(freshpath.UnknownOutcomeError):
                 await commit
         await self.assert_canceled(handshake)
+
+
+class BlockingDeadlineTest(unittest.TestCase):
+    def test_silent_cache_keeps_only_one_abandoned_describe(self) -> None:
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0), backlog=CALL_COUNT))
+        connection = Connection(redis.Redis(*listener.getsockname(), socket_timeout=None))
+        self.enterContext(mock.patch("freshpath._connection.SILENT_CACHE_TIMEOUT_SECONDS", 0.1, create=True))
+        earlier_threads = set(threading.enumerate())
+        for _ in range(5):
+            with self.assertRaises(redis.TimeoutError):
+                connection.load_description(timeout_seconds=0.01)
+        deadline = time.monotonic() + 20
+        while len(set(threading.enumerate()) - earlier_threads) > 1:
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)

@@ -26,6 +26,8 @@ REFRESH_INTERVAL_SECONDS = 2.0
 # Limits the refreshes that keys of unknown tables cause.
 MIN_REFRESH_INTERVAL_SECONDS = 0.1
 DESCRIBE_HEDGE_SECONDS = 0.2
+# Limits each wait of an FDESCRIBE to a cache that has not answered an abandoned one.
+SILENT_CACHE_TIMEOUT_SECONDS = 3.5
 # A thread that waits for a commit's reply notices the end of that commit within this time.
 REPLY_POLL_SECONDS = 0.05
 # The drift allowance of an older sample would use too much of an attempt's lifetime.
@@ -166,6 +168,8 @@ class Connection:
         self.commit_sample: ClockSample | None = None
         # Behind a load balancer, each connection of the pool can lead to another cache.
         self._samples_by_connection: weakref.WeakKeyDictionary[Any, ClockSample] = weakref.WeakKeyDictionary()
+        # The first FDESCRIBE to each cache that no call awaits, by the name of its node. It may never end.
+        self._abandoned_describes: dict[str, futures.Future[Any]] = {}
         # The bytes of each commit in flight, by its id().
         self.commit_sizes: dict[int, int] = {}
 
@@ -249,18 +253,43 @@ class Connection:
         nodes, stopwatch = self.list_nodes(), Stopwatch()
         if len(nodes) == 1 and timeout_seconds is None:
             return self.call_command("FDESCRIBE", node=nodes[0])
-        pending: set[futures.Future[Any]] = set()
-        while True:
-            if nodes:
-                pending.add(run_in_background(partial(self.call_command, "FDESCRIBE", node=nodes.pop())))
-            remaining = None if timeout_seconds is None else timeout_seconds - stopwatch.measure_seconds()
-            if remaining is not None and remaining <= 0:
-                raise create_describe_timeout_error(timeout_seconds)
-            delay = min(DESCRIBE_HEDGE_SECONDS, remaining or math.inf) if nodes else remaining
-            replies, pending = futures.wait(pending, delay, futures.FIRST_COMPLETED)
-            for reply in sorted(replies, key=lambda reply: reply.exception() is not None):
-                if reply.exception() is None or not (nodes or pending):
-                    return reply.result()
+        pending: dict[futures.Future[Any], Any] = {}
+        try:
+            while True:
+                if nodes:
+                    pending[run_in_background(partial(self._call_describe, node := nodes.pop()))] = node
+                remaining = None if timeout_seconds is None else timeout_seconds - stopwatch.measure_seconds()
+                if remaining is not None and remaining <= 0:
+                    raise create_describe_timeout_error(timeout_seconds)
+                delay = min(DESCRIBE_HEDGE_SECONDS, remaining or math.inf) if nodes else remaining
+                replies, _ = futures.wait(pending, delay, futures.FIRST_COMPLETED)
+                for reply in sorted(replies, key=lambda reply: reply.exception() is not None):
+                    del pending[reply]
+                    if reply.exception() is None or not (nodes or pending):
+                        return reply.result()
+        finally:
+            for reply, node in pending.items():
+                if not self._is_silent(node):
+                    self._abandoned_describes[node.name if node else ""] = reply
+
+    def _is_silent(self, node: Any) -> bool:
+        abandoned = self._abandoned_describes.get(node.name if node else "")
+        return abandoned is not None and not abandoned.done()
+
+    def _call_describe(self, node: Any) -> Any:
+        """Ask a silent cache on a connection with timeouts, which redis-py's pool may lack."""
+        if not self._is_silent(node):
+            return self.call_command("FDESCRIBE", node=node)
+        pool = (self._redis if node is None else self._redis.get_redis_connection(node)).connection_pool
+        timeouts = dict.fromkeys(("socket_timeout", "socket_connect_timeout"), SILENT_CACHE_TIMEOUT_SECONDS)
+        connection = pool.connection_class(**pool.connection_kwargs | timeouts | {"retry": None})
+        try:
+            connection.send_command("FDESCRIBE")
+            return connection.read_response(disable_decoding=True)
+        except CALL_ERRORS as error:
+            raise_translated(error)
+        finally:
+            connection.disconnect()
 
     def find_paths(self, description: Description, keys: list[str]) -> list[str] | None:
         """Return the path of each key, if load_description would return description and every key has a table."""
