@@ -116,7 +116,7 @@ class DeadlineTest(unittest.IsolatedAsyncioTestCase):
 class BlockingDeadlineTest(unittest.TestCase):
     def test_silent_cache_keeps_only_one_abandoned_describe(self) -> None:
         listener = self.enterContext(socket.create_server(("127.0.0.1", 0), backlog=CALL_COUNT))
-        connection = Connection(redis.Redis(*listener.getsockname(), socket_timeout=None))
+        connection = Connection(redis.Redis("127.0.0.1", listener.getsockname()[1], socket_timeout=None))
         self.enterContext(mock.patch("freshpath._connection.SILENT_CACHE_TIMEOUT_SECONDS", 0.1, create=True))
         earlier_threads = set(threading.enumerate())
         for _ in range(5):

@@ -257,7 +257,8 @@ class Connection:
         try:
             while True:
                 if nodes:
-                    pending[run_in_background(partial(self._call_describe, node := nodes.pop()))] = node
+                    node = nodes.pop()
+                    pending[run_in_background(partial(self._call_describe, node))] = node
                 remaining = None if timeout_seconds is None else timeout_seconds - stopwatch.measure_seconds()
                 if remaining is not None and remaining <= 0:
                     raise create_describe_timeout_error(timeout_seconds)
