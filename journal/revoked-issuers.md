@@ -21,4 +21,4 @@ Both additions are optional fields, which the last release ignores or keeps, so 
 
 ## What stays
 
-The token's other changes, of the configuration, the topology or other credentials, are not reverted. The command exits with 1 in this case.
+The token's other changes are not reverted, so the leader now [refuses them](bugs/revoked-token-changes-settings.md) unless half of the other nodes answer.

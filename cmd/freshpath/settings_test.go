@@ -262,6 +262,25 @@ func TestTokenThatWasRevokedWithoutTheSourceBeginsNoRestoreAfterAPartition(t *te
 	})
 }
 
+func TestLeaderThatReachesNoOtherNodeAcceptsOnlyTheIdentity(t *testing.T) {
+	t.Parallel()
+	c := startSecuredCluster(t, testcluster.SmallestShape)
+	identity, err := security.LoadIdentity(c.GetManifest().IdentityDirectory)
+	require.NoError(t, err)
+	asNode := security.WithAccess(t.Context(), identity.GetAccess())
+	document, err := node.FetchSettings(asNode, c.cache.HTTPAddress)
+	require.NoError(t, err)
+	submitChange := func(access security.Access) error {
+		ctx, cancel := context.WithTimeout(security.WithAccess(t.Context(), access), testcluster.WaitTimeout)
+		defer cancel()
+		_, err := settings.SubmitChange(ctx, wire.TCP{}, document.Topology, settings.Change{ConfigText: new(document.ConfigText + "\n")})
+		return err
+	}
+	c.requireSuccess("fault kill cache,replica,view")
+	require.ErrorContains(t, submitChange(c.loadAccess(t, c.adminToken)), "may have been revoked")
+	require.NoError(t, submitChange(identity.GetAccess()))
+}
+
 // requireRefusalAfterPartition calls submitRequest with admin tokens that the cache has revoked while the source was cut off.
 func requireRefusalAfterPartition(t *testing.T, submitRequest func(context.Context, *topology.Map) error) {
 	t.Helper()

@@ -219,6 +219,7 @@ func (s *Store) callWatch(ctx context.Context, caller *wire.Caller, waits bool) 
 		return false
 	}
 	_ = s.addPendingRevocations(reply.pendingHashes) // The next comparison repeats a failed save.
+	s.collectionCalls.recordAnswer(caller.Peer.Name, sentAt)
 	if len(reply.compressed) > 0 && s.adoptCompressed(reply.compressed, waits && reply.isCurrent) != nil {
 		return false
 	}

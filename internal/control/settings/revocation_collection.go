@@ -3,6 +3,7 @@ package settings
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -54,9 +55,35 @@ type partialCollection struct {
 func (s *Store) verifyAdmin(ctx context.Context, previous *partialCollection) (partial *partialCollection, err error) {
 	caller := s.env.Guard.GetPrincipal(ctx)
 	if caller.HasToken() && caller.CheckAdmin() == nil && s.mayDial() {
-		partial = s.collectRevocations(ctx, previous)
+		startedAt := s.env.Clock.Now()
+		if partial = s.collectRevocations(ctx, previous); previous == nil && ctx.Err() == nil {
+			err = s.checkAnswerCount(startedAt)
+		}
 	}
-	return partial, caller.CheckAdmin()
+	return partial, cmp.Or(caller.CheckAdmin(), err)
+}
+
+// checkAnswerCount requires an answer, to a call from startedAt on, of half of the serving nodes outside the source.
+// One of those has each revocation that has reached over half of them.
+func (s *Store) checkAnswerCount(startedAt clock.Time) error {
+	calls := s.collectionCalls
+	calls.mutex.Lock()
+	defer calls.mutex.Unlock()
+	nodeCount, answerCount := 0, 0
+	for _, node := range s.GetDocument().Topology.Nodes {
+		if node.Role == topology.RoleSource {
+			continue
+		}
+		nodeCount++
+		if sentAt, hasAnswered := calls.answeredCalls[node.Name]; hasAnswered && sentAt >= startedAt {
+			answerCount++
+		}
+	}
+	if 2*answerCount >= nodeCount {
+		return nil
+	}
+	return fmt.Errorf("only %d of the %d nodes outside the source have answered, so the token may have been revoked "+
+		"without the source; start half of them, or pass --identity-dir in place of the token", answerCount, nodeCount)
 }
 
 // collectRevocations asks every other node for the revocations that it has taken without the source.
@@ -96,12 +123,27 @@ type collectionCalls struct {
 	slots            *semaphore.Weighted
 	startRate        *rate.Limiter
 	lastCollectionID atomic.Uint64
+
+	mutex sync.Mutex
+	// answeredCalls has the start of the last call that has returned a node's revocations, by the node's name.
+	answeredCalls map[string]clock.Time
+}
+
+func (c *collectionCalls) recordAnswer(nodeName string, sentAt clock.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if previous, hasAnswered := c.answeredCalls[nodeName]; !hasAnswered || sentAt > previous {
+		c.answeredCalls[nodeName] = sentAt
+	}
 }
 
 func newCollectionCalls() *collectionCalls {
 	// TableFiles also counts the descriptors of logs, snapshots and outgoing connections, of which Raft keeps half.
 	slotCount := min(maxCollectionCalls, descriptors.ReadBudget(false).TableFiles/2)
-	return &collectionCalls{slots: semaphore.NewWeighted(int64(slotCount)), startRate: rate.NewLimiter(collectionCallsPerSecond, collectionCallBurst)}
+	return &collectionCalls{
+		slots: semaphore.NewWeighted(int64(slotCount)), startRate: rate.NewLimiter(collectionCallsPerSecond, collectionCallBurst),
+		answeredCalls: map[string]clock.Time{},
+	}
 }
 
 // acquireSlot waits until a call may start, and reports false if ctx ends first. The caller releases one of slots.
