@@ -291,7 +291,10 @@ func (w *Watcher) sendPoll(
 	opened.peer.FindCaller()
 	sentAt := w.Router.clock.Now()
 	payload, err := opened.caller.Call(ctx, discovery.MethodWatch, poll.AppendTo)
-	if err = watch.ExplainCancellation(ctx, err); errors.Is(err, context.DeadlineExceeded) {
+	if errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
 		opened.peer.ReportOverdue()
 	}
 	if err != nil {
