@@ -13,7 +13,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
-	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
