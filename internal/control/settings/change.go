@@ -66,6 +66,13 @@ type Change struct {
 
 func (c *Change) isEmpty() bool { return reflect.ValueOf(*c).IsZero() }
 
+// revokesAtMost reports whether c stores nothing but a revocation.
+func (c *Change) revokesAtMost() bool {
+	rest := *c
+	rest.RevokeCredential = ""
+	return rest.isEmpty() || c.IsDryRun
+}
+
 func (c *Change) isFromOperator() bool { return !c.isEmpty() && c.Join == nil && c.Joined == "" }
 
 // checkConfigVersion accepts a ConfigText that current already has, as on the retry of a stored Change.

@@ -40,7 +40,7 @@ const (
 // VerifyAdmin is security.Principal.CheckAdmin of the caller of ctx, for the leader. It asks other nodes about a token
 // at each call, because an outage or a partition can have ended since any earlier one. A nil result is void if ctx has ended.
 func (s *Store) VerifyAdmin(ctx context.Context) error {
-	_, err := s.verifyAdmin(ctx, nil)
+	_, err := s.verifyAdmin(ctx, nil, nil)
 	return err
 }
 
@@ -51,13 +51,19 @@ type partialCollection struct {
 	expiresAt       clock.Time
 }
 
-// verifyAdmin is VerifyAdmin that asks only the responsive nodes of previous, unless that is nil.
-func (s *Store) verifyAdmin(ctx context.Context, previous *partialCollection) (partial *partialCollection, err error) {
+// verifyAdmin is VerifyAdmin that asks only the responsive nodes of previous, unless that is nil. change is nil for
+// the state of a restore.
+func (s *Store) verifyAdmin(ctx context.Context, previous *partialCollection, change *Change) (partial *partialCollection, err error) {
 	caller := s.env.Guard.GetPrincipal(ctx)
 	if caller.HasToken() && caller.CheckAdmin() == nil && s.mayDial() {
 		startedAt := s.env.Clock.Now()
-		if partial = s.collectRevocations(ctx, previous); previous == nil && ctx.Err() == nil {
+		partial = s.collectRevocations(ctx, previous)
+		if previous == nil && ctx.Err() == nil {
 			err = s.checkAnswerCount(startedAt)
+		}
+		if err != nil && change != nil && change.revokesAtMost() {
+			// No outage may delay the revocation of a leaked token. A retry, which can have another change, counts again.
+			partial, err = nil, nil
 		}
 	}
 	return partial, cmp.Or(caller.CheckAdmin(), err)

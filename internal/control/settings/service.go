@@ -189,7 +189,7 @@ func (s *Service) serveChange(ctx context.Context, dialedVersion freshness.Commi
 			return nil, nil
 		}
 		var err error
-		if partial, err = s.Store.verifyAdmin(ctx, s.retryingCallers.findCollection(caller, env.Clock.Now())); err != nil {
+		if partial, err = s.Store.verifyAdmin(ctx, s.retryingCallers.findCollection(caller, env.Clock.Now()), &change); err != nil {
 			return nil, err
 		}
 	}
