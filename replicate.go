@@ -84,9 +84,10 @@ func (s *Session) readReplicas(keys []string, results []Result, option ReadOptio
 
 // applyFloorAndBudget reports whether the session may see watermark, which is that of a replica of table.
 func (s *Session) applyFloorAndBudget(table *discovery.Table, watermark *lookup.Answer, option ReadOption) bool {
-	watermark.AsOf = max(watermark.AsOf, s.floors.ComputeTableFloor(table))
+	floor := s.floors.ComputeTableFloor(table)
+	watermark.AsOf = max(watermark.AsOf, floor)
 	watermark.Limits = watermark.Limits.TightenBudget(table.Budget).TightenBudget(option.budget)
-	return watermark.State == lookup.StateAnswered && watermark.AsOf <= watermark.ValidThrough
+	return watermark.State == lookup.StateAnswered && watermark.AsOf <= watermark.ValidThrough && table.AllowsLocalAnswer(floor)
 }
 
 // mayUseReplica leaves the policy to the caches. The age of a watermark is also that of its settings and credentials.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/control/backup"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
@@ -67,4 +69,23 @@ func TestRestoreRefusesOnlyLostFloors(t *testing.T) {
 	}
 	_, code = waitForOutcome(reader.Header.AsOf + 1)
 	require.Equal(t, "invalid_floor", code, "a floor that the first restore has lost")
+
+	const prefix = "shelf:{a}:"
+	addresses := []string{c.GetManifest().SelectNodes(topology.RoleCache, "")[0].RESPAddress}
+	client, err := freshpath.Dial(t.Context(), freshpath.Options{Addresses: addresses, LocalCacheBytes: 1 << 20})
+	require.NoError(t, err)
+	defer func() { _ = client.Close() }()
+	require.NoError(t, client.Replicate(t.Context(), []string{prefix}))
+	// The local cache has the first key, and the replica the second.
+	for _, key := range []string{"shelf:0", prefix + "0"} {
+		poller.WaitUntil(t, "a refusal of the lost floor for key="+key, func() bool {
+			_, _ = client.NewSession().Get(t.Context(), key)
+			session := client.NewSession()
+			require.NoError(t, session.RaiseFloor("stock_levels", uint64(reader.Header.AsOf+1)))
+			_, err := session.Get(t.Context(), key)
+			require.Error(t, err, "key=%s", key)
+			refusal, isRefused := errors.AsType[*freshpath.RefusalError](err)
+			return isRefused && refusal.Code == freshpath.RefusalInvalidFloor
+		})
+	}
 }

@@ -26,6 +26,17 @@ func (r Restore) Equal(other Restore) bool {
 	return r.IsRunning == other.IsRunning && r.Floor == other.Floor && slices.Equal(r.Gaps, other.Gaps)
 }
 
+// ComputeLostFloorLimit returns an index above all Gaps, also above those of a restore that still runs.
+func (r Restore) ComputeLostFloorLimit() freshness.CommitIndex {
+	switch {
+	case r.IsRunning:
+		return freshness.MaxCommitIndex
+	case len(r.Gaps) == 0:
+		return 0
+	}
+	return r.Gaps[len(r.Gaps)-1].Before
+}
+
 // IndexGap is the commit indexes above After and below Before.
 type IndexGap struct {
 	After  freshness.CommitIndex `json:"after"`

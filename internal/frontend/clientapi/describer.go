@@ -66,6 +66,7 @@ func buildDescription(configuration *config.Config, placement *topology.Map) dis
 	for _, table := range configuration.Tables {
 		described := discovery.Table{Name: table.Name, Path: table.Path.Name, Budget: table.Path.Limits.Budget, DefinitionID: table.ComputeDefinitionID()}
 		described.ShedRank, described.ValidKeys = table.Path.ShedRank, table.BuildKeyPattern()
+		described.MinLocalFloor = configuration.Restore.ComputeLostFloorLimit()
 		if table.View != nil {
 			described.Definition = table.View.Fingerprint
 			for _, path := range table.ExposedPaths {

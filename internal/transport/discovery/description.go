@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -59,4 +60,11 @@ type Table struct {
 	AffectedPaths []string `json:"affected_paths"`
 	// ExposedPaths are those that a credential needs to read a view.
 	ExposedPaths []string `json:"exposed_paths,omitempty"`
+	// MinLocalFloor is above every floor whose commit a restore may have lost.
+	MinLocalFloor freshness.CommitIndex `json:"min_local_floor,omitempty"`
+}
+
+// AllowsLocalAnswer reports whether a client may compare floor with its own rows. Otherwise it must ask a cache.
+func (t *Table) AllowsLocalAnswer(floor freshness.CommitIndex) bool {
+	return floor == 0 || floor >= t.MinLocalFloor
 }
