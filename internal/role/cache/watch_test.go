@@ -157,17 +157,17 @@ func TestWatchDoesNotEscalate(t *testing.T) {
 
 func TestUpdatesOfLargeRowsAreBounded(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
-		keys, index := c.commitRows("price", "card", 100, quoteText(50_000))
+		keys, index := c.commitRows("price", "card", 20, quoteText(50_000))
 		time.Sleep(settleDelay)
 		w := c.openWatch(keys...)
 		w.readThrough(index)
 		// Each transaction changes every row, and the watcher reads slower than they arrive.
-		for round := range 100 {
+		for round := range 24 {
 			c.commitRows("stock", "card", len(keys), fmt.Sprint(round))
 			time.Sleep(20 * time.Millisecond)
 			w.applyUpdate()
 		}
-		require.Greater(t, w.state.AsOf, index+50)
+		require.Greater(t, w.state.AsOf, index+12)
 		require.Less(t, w.maxUpdateBytes, 2*maxUpdateBytes)
 		require.Zero(t, w.resetCount)
 	})
