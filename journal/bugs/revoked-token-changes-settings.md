@@ -7,4 +7,4 @@
   The first version also refused a token's revocation of another, and `TestCutOffNodesRefuseARevokedToken` failed. A leaked token must be revocable in any outage, so that is exempt.
 - **Test:** `TestLeaderThatReachesNoOtherNodeAcceptsOnlyTheIdentity`.
 - **Cost:** while over half of those nodes are down, a change needs `--identity-dir`.
-- **What remains:** a revocation that has reached at most half of them. The command exits with 1, and lists the others. The token can also still revoke other credentials.
+- **What remains:** a revocation that has reached at most half of them. The command exits with 1, and lists the others. The token can also still revoke other credentials. The script `guards/revoked-token-changes-settings-remainder` shows the first.
