@@ -2,7 +2,7 @@ package postgres
 
 import (
 	"context"
-	"time"
+	"maps"
 
 	"github.com/jackc/pgx/v5"
 
@@ -12,21 +12,30 @@ import (
 // A table with rows that is attached and detached between two inspections shows in neither, nor in the stream. It leaves
 // only an invisible attachment. Its rows have left again, so a new Revision suffices, which outdates the parent up to there.
 
-// maxDeferralGap is the longest time between two counts after which a transaction that alters the table is taken to
-// have made its new invisible attachments. Those become visible, or count once it has ended.
-const maxDeferralGap = time.Second
+// maxRecountCount bounds the counts of one heartbeat beside which a transaction has taken or released a parent's lock.
+const maxRecountCount = 3
 
 // attachmentTracker starts empty in each session, since the slot has kept the attachments of all unpublished commits.
 type attachmentTracker struct {
-	// explained holds the last counts, without the deferred attachments.
+	// explained holds the last counts, without the attachments of transactions in progress.
 	explained map[uint32]catalog.AttachmentCount
-	countedAt time.Time
+	// locks holds the last ones that were held throughout a count.
+	locks map[uint32]catalog.ParentLock
 }
 
-// computeLimit returns the number of invisible attachments that the last count and the removals since explain.
-func (t *attachmentTracker) computeLimit(parentOID uint32, count catalog.AttachmentCount) int {
+// countUnexplained returns the invisible attachments that neither the last count nor the removals since explain.
+func (t *attachmentTracker) countUnexplained(parentOID uint32, count catalog.AttachmentCount) int {
 	last := t.explained[parentOID]
-	return last.Invisible + max(0, last.Visible-count.Visible)
+	return max(0, count.Invisible-last.Invisible-max(0, last.Visible-count.Visible))
+}
+
+func (t *attachmentTracker) hasUnexplained(counts map[uint32]catalog.AttachmentCount) bool {
+	for oid, count := range counts {
+		if t.countUnexplained(oid, count) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // findBriefAttachments returns the names of the tables that need a new Revision. counts is nil, or was read for the
@@ -34,7 +43,7 @@ func (t *attachmentTracker) computeLimit(parentOID uint32, count catalog.Attachm
 func (r *reconciler) findBriefAttachments(
 	ctx context.Context, counts map[uint32]catalog.AttachmentCount,
 ) (map[string]bool, error) {
-	inspected, tracker, isLocked := r.agreed.catalog, &r.attachments, map[uint32]bool{}
+	inspected, tracker := r.agreed.catalog, &r.attachments
 	if counts == nil {
 		var batch pgx.Batch
 		counts = inspected.QueueAttachmentCounts(&batch)
@@ -42,34 +51,37 @@ func (r *reconciler) findBriefAttachments(
 			return nil, err
 		}
 	}
-	for oid, count := range counts {
-		if count.Invisible <= tracker.computeLimit(oid, count) {
-			continue
-		}
-		// A transaction can commit between any two statements.
+	var locks map[uint32]catalog.ParentLock
+	for i := 0; i < maxRecountCount && tracker.hasUnexplained(counts); i++ {
 		var batch pgx.Batch
-		inspected.QueueLockedParents(&batch, isLocked)
-		counts = inspected.QueueAttachmentCounts(&batch)
-		inspected.QueueLockedParents(&batch, isLocked)
+		locks, counts = inspected.QueueParentLocks(&batch), inspected.QueueAttachmentCounts(&batch)
+		laterLocks := inspected.QueueParentLocks(&batch)
 		if err := r.sendBatch(ctx, &batch); err != nil {
 			return nil, err
+		} else if maps.Equal(locks, laterLocks) {
+			break
 		}
-		break
+		maps.DeleteFunc(locks, func(oid uint32, lock catalog.ParentLock) bool { return laterLocks[oid].Holder != lock.Holder })
 	}
-	tables, mayDefer := map[string]bool{}, time.Since(tracker.countedAt) < maxDeferralGap
-	explained := map[uint32]catalog.AttachmentCount{}
+	tables, explained := map[string]bool{}, map[uint32]catalog.AttachmentCount{}
 	for table, details := range inspected.Details {
 		for _, oid := range details.ParentOIDs {
 			count := counts[oid]
-			if limit := tracker.computeLimit(oid, count); isLocked[oid] && mayDefer {
-				count.Invisible = min(count.Invisible, limit)
-			} else if count.Invisible > limit && r.agreed.isExtended {
+			// The attachments of a transaction in progress become visible, or count once it has ended.
+			unexplainedCount := tracker.countUnexplained(oid, count)
+			deferredCount := min(unexplainedCount, locks[oid].CreatedCount)
+			if lock, isLocked := locks[oid]; isLocked && lock.Holder == tracker.locks[oid].Holder {
+				deferredCount = unexplainedCount
+			}
+			if count.Invisible -= deferredCount; deferredCount < unexplainedCount && r.agreed.isExtended {
 				tables[table] = true
 			}
 			explained[oid] = count
 		}
 	}
-	tracker.explained, tracker.countedAt = explained, time.Now()
+	if tracker.explained = explained; locks != nil {
+		tracker.locks = locks
+	}
 	return tables, nil
 }
 

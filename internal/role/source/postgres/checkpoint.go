@@ -49,6 +49,11 @@ func (p *checkpoint) isAfter(other *checkpoint) bool {
 	return p.computeIndex(p.last.lsn) > other.computeIndex(other.last.lsn)
 }
 
+// isFarBehind compares the times of the last commits. Heartbeats keep that of a current connector recent.
+func (p *checkpoint) isFarBehind(other *checkpoint) bool {
+	return other.last.microseconds-p.last.microseconds > maxPeerLag.Microseconds()
+}
+
 func (p *checkpoint) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, checkpointFormatVersion), p.offset)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, p.fingerprint), p.systemID)

@@ -207,7 +207,7 @@ func (s *session) connectControl(ctx context.Context) (err error) {
 	if s.control, err = connectSQL(ctx, settings); err != nil {
 		return err
 	}
-	if s.control.PgConn().ParameterStatus("in_hot_standby") == "on" {
+	if getSessionState(s.control.PgConn()).isStandby {
 		return errStandby
 	}
 	s.host, s.dialDuration = copyWithRemoteAddress(s.host, s.control.PgConn()), time.Since(s.dialedAt)
@@ -291,7 +291,10 @@ func (s *session) confirmPrimary(ctx context.Context) error {
 // connectStream requires that both connections reach the same run of the same server: behind one
 // address, they could reach a new primary and a deposed one. Only then do they share a lock table.
 func (s *session) connectStream(ctx context.Context) (err error) {
-	if s.stream, err = ConnectForReplication(ctx, s.host); err != nil {
+	settings := s.host.Copy()
+	s.streamReader = &silenceReader{}
+	settings.BuildFrontend = s.streamReader.buildFrontend
+	if s.stream, err = ConnectForReplication(ctx, settings); err != nil {
 		return err
 	}
 	if s.encoding, err = disableConversion(ctx, s.stream); err != nil {
@@ -310,4 +313,17 @@ func (s *session) connectStream(ctx context.Context) (err error) {
 	system, err := pglogrepl.IdentifySystem(ctx, s.stream)
 	s.systemID, s.timeline = system.SystemID, uint64(system.Timeline)
 	return err
+}
+
+// reconnectIdleStream replaces the connection of the stream if a proxy has closed it during a load.
+func (s *session) reconnectIdleStream(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	pingCtx, cancelPing := context.WithTimeout(ctx, queryTimeout)
+	defer cancelPing()
+	if _, err := pglogrepl.IdentifySystem(pingCtx, s.stream); err == nil {
+		return nil
+	}
+	_ = s.stream.Close(pingCtx)
+	return s.connectStream(ctx)
 }

@@ -40,8 +40,9 @@ type Connector struct {
 	metrics  metrics
 	fence    *fence
 	observer observer
-	// loadSilenceTimeout bounds each wait for data while a snapshot or a loader reads tables.
-	loadSilenceTimeout time.Duration
+	// loadSilenceTimeout bounds each wait for data while a snapshot or a loader reads tables, and streamSilenceTimeout
+	// each wait for data of the stream.
+	loadSilenceTimeout, streamSilenceTimeout time.Duration
 	// slotStallTimeout is that of the next call of detectSenderStall.
 	slotStallTimeout time.Duration
 	// dialGrace is that of checkObservations.
@@ -97,7 +98,8 @@ func Open(env *environment.Environment, settings Settings, url string) (*Connect
 	}
 	c := &Connector{
 		env: env, name: env.Config.Load().Postgres.Name, settings: settings, hosts: hosts, fence: newFence(len(hosts)),
-		loadSilenceTimeout: defaultLoadSilenceTimeout, slotStallTimeout: initialSlotStallTimeout, dialGrace: defaultDialGrace,
+		loadSilenceTimeout: defaultLoadSilenceTimeout, streamSilenceTimeout: defaultStreamSilenceTimeout,
+		slotStallTimeout: initialSlotStallTimeout, dialGrace: defaultDialGrace,
 		streaming: watch.NewValue[*session](nil), tables: watch.NewValue(map[string]*tableState{}), viewCheck: watch.NewValue(&catalog.ViewCheck{}),
 	}
 	directory := env.FileSystem.PathJoin(env.DataDirectory, "postgres-rows")
@@ -152,7 +154,9 @@ func (c *Connector) Run(ctx context.Context) error {
 		}
 		c.metrics.failureCount.Inc()
 		c.reportFailure(err)
-		if c.GetTracker().Load().Newest != before || !errors.Is(err, errSnapshotFailed) {
+		if errors.Is(err, errLeadingPeer) {
+			delay = peerGrace
+		} else if c.GetTracker().Load().Newest != before || !errors.Is(err, errSnapshotFailed) {
 			delay = minRetryDelay
 		}
 		watch.Sleep(ctx, delay)

@@ -33,7 +33,9 @@ type decoder struct {
 	current   *transaction
 	running   map[uint32]*transaction
 	isInBlock bool
-	begunXID  uint32
+	// isAtBlockStart says that the block has had no change yet.
+	isAtBlockStart bool
+	begunXID       uint32
 	// row is the current message, if that changes a row.
 	row rowMessage
 	// stagedValue is scratch memory.
@@ -60,9 +62,8 @@ func (d *decoder) handleCopyData(ctx context.Context, data []byte) error {
 	if err != nil {
 		return err
 	}
-	index := d.state.computeIndex(received.WALStart)
 	if isRowMessage(received.WALData) {
-		return d.changeRow(index, received.WALData)
+		return d.changeRow(ctx, received.WALStart, received.WALData)
 	}
 	parsed, err := pglogrepl.ParseV2(received.WALData, d.isInBlock)
 	if err != nil {
@@ -75,10 +76,9 @@ func (d *decoder) handleCopyData(ctx context.Context, data []byte) error {
 		defer d.current.closeSpools()
 		return d.commitTransaction(ctx, d.current, commitID{lsn: message.CommitLSN, xid: d.begunXID, microseconds: message.CommitTime.UnixMicro()}, message.TransactionEndLSN)
 	case *pglogrepl.StreamStartMessageV2:
-		d.current, d.isInBlock = d.getRunning(message.Xid), true
-		return d.removeAbortedChanges(ctx, d.current)
+		d.current, d.isInBlock, d.isAtBlockStart = d.getRunning(message.Xid), true, true
 	case *pglogrepl.StreamStopMessageV2:
-		d.isInBlock = false
+		d.isInBlock, d.isAtBlockStart = false, false
 	case *pglogrepl.StreamAbortMessageV2:
 		if message.SubXid == message.Xid {
 			d.running[message.Xid].closeSpools()
@@ -86,18 +86,18 @@ func (d *decoder) handleCopyData(ctx context.Context, data []byte) error {
 		}
 	case *pglogrepl.StreamCommitMessageV2:
 		t := d.getRunning(message.Xid)
-		delete(d.running, message.Xid)
-		defer t.closeSpools()
-		if err := d.removeAbortedChanges(ctx, t); err != nil {
+		if err := d.removeAbortedChanges(ctx, t, message.CommitLSN); err != nil {
 			return err
 		}
+		delete(d.running, message.Xid)
+		defer t.closeSpools()
 		d.adoptRelations(t)
 		return d.commitTransaction(ctx, t, commitID{lsn: message.CommitLSN, xid: message.Xid, microseconds: message.CommitTime.UnixMicro()}, message.TransactionEndLSN)
 	case *pglogrepl.RelationMessageV2:
 		d.current.relations[message.RelationID] = &relation{RelationMessage: &message.RelationMessage, number: d.relationCount}
 		d.relationCount++
 	case *pglogrepl.TruncateMessageV2:
-		return d.truncateTables(index, message.Xid, message.RelationIDs)
+		return d.truncateTables(ctx, received.WALStart, message.Xid, message.RelationIDs)
 	case *pglogrepl.LogicalDecodingMessageV2:
 		d.handleLogicalMessage(&message.LogicalDecodingMessage)
 	}
@@ -158,7 +158,7 @@ func (d *decoder) visitBindings(
 	return nil
 }
 
-func (d *decoder) changeRow(index freshness.CommitIndex, data []byte) error {
+func (d *decoder) changeRow(ctx context.Context, lsn pglogrepl.LSN, data []byte) error {
 	if err := d.row.decode(data, d.isInBlock); err != nil {
 		return err
 	}
@@ -168,7 +168,11 @@ func (d *decoder) changeRow(index freshness.CommitIndex, data []byte) error {
 			return fmt.Errorf("a row of the relation with oid=%d has column_count=%d, expected %d", r.RelationID, len(tuple), len(r.Columns))
 		}
 	}
-	sequence := d.current.countMessage(d.row.xid)
+	sequence, err := d.countChange(ctx, lsn, d.row.xid)
+	if err != nil {
+		return err
+	}
+	index := d.state.computeIndex(lsn)
 	return d.visitBindings(index, sequence, d.row.relationID, func(b *binding, log *changeLog) {
 		if err := b.logChange(log, index, sequence, &d.row, d.encoding); err != nil {
 			log.problem = err.Error()
@@ -176,8 +180,9 @@ func (d *decoder) changeRow(index freshness.CommitIndex, data []byte) error {
 	})
 }
 
-func (d *decoder) truncateTables(index freshness.CommitIndex, xid uint32, relationIDs []uint32) (err error) {
-	sequence := d.current.countMessage(xid)
+func (d *decoder) truncateTables(ctx context.Context, lsn pglogrepl.LSN, xid uint32, relationIDs []uint32) error {
+	sequence, err := d.countChange(ctx, lsn, xid)
+	index := d.state.computeIndex(lsn)
 	for _, relationID := range relationIDs {
 		err = cmp.Or(err, d.visitBindings(index, sequence, relationID, func(b *binding, log *changeLog) {
 			if b.table.Shape.IsPartitioned {

@@ -40,3 +40,19 @@ func TestStreamedTransactionKeepsNewerLayout(t *testing.T) {
 	require.NoError(t, sendMessage(t, d, pglogrepl.MessageTypeBegin, [2]uint64{}, xid+2))
 	require.ErrorContains(t, sendMessage(t, d, pglogrepl.MessageTypeInsert, oid, []byte("N\x00\x01n")), "column_count=1, expected 2")
 }
+
+func TestLogsOfBacklogsAreBoundedTogether(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable+orderTable, `tables: [{from: prices, key: "price:id"}, `+orderMapping+"]")
+	c := f.startConnector("a").waitUntilFresh()
+	d := c.streaming.Load().newDecoder()
+	beginBacklog := func(table string) {
+		require.NoError(t, d.beginBacklog(1, c.tables.Load()[table], backlog{Cause: "size"}, &changeLog{byteCount: maxLogBytes}))
+	}
+	beginBacklog("price")
+	beginBacklog("order")
+	require.Nil(t, d.tableStates["order"].takeBacklogLog())
+	require.NotNil(t, d.tableStates["price"].takeBacklogLog())
+	beginBacklog("order")
+	require.NotNil(t, d.tableStates["order"].takeBacklogLog())
+}

@@ -261,6 +261,7 @@ func (r *differentialRun) replayStream(c *runningConnector, start, last freshnes
 			stored[key] = tablestatus.Row{Value: next.Value, IsFound: true, Version: next.Index}
 		}
 	})
+	r.t.Logf("compared_count=%d", comparedCount)
 	require.Greater(r.t, comparedCount, *stepCount/10)
 	return hashes
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -41,9 +40,8 @@ func (s *session) loadRows(ctx context.Context) error {
 				return err
 			}
 		}
-		peers := s.fetchPeers(ctx, &s.peerCalls)
-		if index := slices.IndexFunc(peers, func(p peer) bool { return p.serverStart == s.serverStart && s.isCurrent(p.checkpoint) }); index >= 0 {
-			return s.runWithKeepAlive(ctx, func(ctx context.Context) error { return s.copyFromPeer(ctx, peers[index].node) })
+		if node, isFound := s.selectCopySource(s.fetchPeers(ctx, &s.peerCalls)); isFound {
+			return s.runWithKeepAlive(ctx, func(ctx context.Context) error { return s.copyFromPeer(ctx, node) })
 		}
 		var hasPeerSlot bool
 		if err := s.query(ctx, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND slot_name <> $2 AND invalidation_reason IS NULL)",

@@ -39,6 +39,8 @@ const (
 	peerWaitTimeout = 500 * time.Millisecond
 	// copyTimeout bounds the wait for each frame of a copy.
 	copyTimeout = 10 * time.Second
+	// maxPeerLag is the lag from which a connector leaves work to a more advanced one.
+	maxPeerLag = 3 * time.Second
 )
 
 // peerCalls holds the calls of one session, or of the probes, by the name of the peer.
@@ -186,6 +188,18 @@ func (c *Connector) startPeerCall(ctx context.Context, calls *peerCalls, node to
 		}
 	}()
 	return ended
+}
+
+// selectCopySource returns the first of peers that streams the current snapshot without a lag, since a copy waits for
+// the position of the new slot.
+func (s *session) selectCopySource(peers []peer) (_ topology.Node, isFound bool) {
+	peers = slices.DeleteFunc(peers, func(p peer) bool { return p.serverStart != s.serverStart || !s.isCurrent(p.checkpoint) })
+	for _, candidate := range peers {
+		if !slices.ContainsFunc(peers, func(other peer) bool { return candidate.checkpoint.isFarBehind(other.checkpoint) }) {
+			return candidate.node, true
+		}
+	}
+	return topology.Node{}, false
 }
 
 // copyFromPeer creates the slot first, so that it reaches back to the last commit of the copy.

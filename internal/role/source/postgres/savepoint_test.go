@@ -1,12 +1,54 @@
 package postgres
 
 import (
+	"bytes"
+	"fmt"
+	"net"
+	"sync/atomic"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 )
+
+// The blocks and the commits of these transactions wait in the slot, as they do for a connector that is behind.
+func TestConcurrentSavepointsShareOneQuery(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	const writerCount = 20
+	var queryCount atomic.Int32
+	f.placement.Nodes, f.url = f.placement.Nodes[:1], f.url+immediateStreaming
+	c := f.startConnector("a").waitUntilFresh()
+	start := c.GetPosition()
+	c.stop()
+	var writers []*pgx.Conn
+	for range writerCount {
+		writers = append(writers, f.connect("BEGIN; SAVEPOINT a"))
+	}
+	for id := range 5 * writerCount {
+		f.execute(writers[id%writerCount], fmt.Sprintf("INSERT INTO prices VALUES (%d, 1)", id+2))
+	}
+	f.execute(writers[0], "ROLLBACK TO a")
+	for _, writer := range writers {
+		f.execute(writer, "COMMIT")
+	}
+	// Without prepared statements, each query carries its text.
+	f.volatileDisks["a"], f.url = c.env.VolatileFileSystem, f.url+"&default_query_exec_mode=cache_describe"
+	f.configureConnector = func(c *Connector) {
+		interceptWrites(c, func(_ net.Conn, data []byte) {
+			if bytes.Contains(data, []byte("pg_xact_status")) && !bytes.Contains(data, []byte("xmax::text")) {
+				queryCount.Add(1)
+			}
+		})
+	}
+	c = f.startConnector("a")
+	c.requireRowsOfQuery("SELECT 'price:' || id, cents::text FROM prices")
+	c.requireNoRefusal("price", start)
+	require.Positive(t, queryCount.Load())
+	require.Less(t, int(queryCount.Load()), writerCount/2)
+}
 
 // The server omits the Stream Abort of a subtransaction whose blocks it has read back from its spill files.
 func TestSpilledSavepointIsRolledBack(t *testing.T) {

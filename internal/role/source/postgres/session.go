@@ -48,7 +48,8 @@ type session struct {
 	controlMutex sync.Mutex
 	// stream must run no SQL on a mapped table: its backend would cache the table's present columns and partitions, and
 	// decode earlier changes with them.
-	stream *pgconn.PgConn
+	stream       *pgconn.PgConn
+	streamReader *silenceReader
 	// encoding is that of stream.
 	encoding textEncoding
 	// dialedAt precedes the connection of control, and contactedAt is the start of its last statement.
@@ -130,7 +131,9 @@ func (s *session) prepareStore(ctx context.Context) error {
 	reason, err := s.findReasonToLoad(ctx)
 	if err == nil && reason != "" {
 		s.env.Logger.Info("the connector loads every row", "reason", reason)
-		err = s.loadRows(ctx)
+		if err = s.loadRows(ctx); err == nil {
+			err = s.reconnectIdleStream(ctx)
+		}
 	}
 	if err != nil {
 		return err

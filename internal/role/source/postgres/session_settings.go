@@ -38,6 +38,8 @@ const sessionFingerprintSQL = `pg_catalog.concat_ws(' ', pg_catalog.pg_backend_p
 type sessionState struct {
 	// fingerprint is the value of sessionFingerprintSQL, and serverStart is in microseconds.
 	fingerprint, serverStart string
+	// isStandby replaces the parameter status in_hot_standby, which a pooler can keep from before a promotion.
+	isStandby bool
 }
 
 func getSessionState(conn *pgconn.PgConn) sessionState {
@@ -81,7 +83,7 @@ func setUpSession(ctx context.Context, conn *pgconn.PgConn, startupParameters ma
 	}
 	sql := "SET search_path = " + catalog.SearchPath + "; SELECT set_config(name, value, false) FROM (VALUES " +
 		strings.Join(rows, ", ") + ") AS expected (name, value); " +
-		"SELECT " + sessionFingerprintSQL + ", (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint"
+		"SELECT " + sessionFingerprintSQL + ", (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint, pg_is_in_recovery()"
 	if hasSearchPath {
 		sql = "SELECT source FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.=) 'search_path'; " + sql
 	}
@@ -93,7 +95,9 @@ func setUpSession(ctx context.Context, conn *pgconn.PgConn, startupParameters ma
 		return errors.New("a pooler has dropped the search_path of the URL; remove it, and name the schema in each `from`")
 	}
 	state := results[len(results)-1].Rows[0]
-	conn.CustomData()[sessionStateKey] = sessionState{fingerprint: string(state[0]), serverStart: string(state[1])}
+	conn.CustomData()[sessionStateKey] = sessionState{
+		fingerprint: string(state[0]), serverStart: string(state[1]), isStandby: string(state[2]) == "t",
+	}
 	return nil
 }
 

@@ -18,8 +18,8 @@ import (
 const (
 	// confirmInterval separates two syncs of the Store, each of which lets the slot advance.
 	confirmInterval = time.Second
-	// silenceTimeout exceeds half of wal_sender_timeout, after which a busy sender still writes.
-	silenceTimeout = 30 * time.Second
+	// defaultStreamSilenceTimeout exceeds half of wal_sender_timeout, after which a busy sender still writes.
+	defaultStreamSilenceTimeout = 30 * time.Second
 	// A change waits for the next heartbeat, which it therefore brings forward to this share of the interval.
 	earlyHeartbeatDivisor = 4
 )
@@ -71,11 +71,16 @@ func (s *session) followStream(ctx context.Context) error {
 	defer s.streaming.Store(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	socket := s.stream.Conn()
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	group.Go(func() error { return s.sendHeartbeats(ctx, d.gate) })
 	group.Go(func() error { return s.runLoaders(ctx) })
 	group.Go(func() error { return s.confirmPositions(ctx) })
-	group.Go(func() error { return s.receiveMessages(ctx, d) })
+	group.Go(func() error { return s.yieldToLeadingPeer(ctx, d.gate) })
+	group.Go(func() error {
+		return s.streamReader.runWithTimeout(ctx, s.streamSilenceTimeout, func(ctx context.Context) error {
+			context.AfterFunc(ctx, func() { _ = socket.Close() })
+			return s.receiveMessages(ctx, d)
+		})
+	})
 	return group.Wait()
 }
 
@@ -97,9 +102,6 @@ func (s *session) confirmPositions(ctx context.Context) error {
 // receiveMessages reads from the Frontend, which, unlike the PgConn, allows a concurrent writer.
 func (s *session) receiveMessages(ctx context.Context, d *decoder) error {
 	for {
-		if err := s.stream.Conn().SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
-			return err
-		}
 		received, err := s.stream.Frontend().Receive()
 		switch message := received.(type) {
 		case *pgproto3.CopyData:

@@ -47,6 +47,8 @@ type tableState struct {
 	start startIndexes
 	// backlogLog holds the changes of start.Backlog, if this session has decoded them, until a loader takes them.
 	backlogLog chan *changeLog
+	// backlogBytes is the memory of that log.
+	backlogBytes int
 	// isEarlier marks a result of newEarlierState.
 	isEarlier bool
 }

@@ -108,11 +108,21 @@ func (d *decoder) beginBacklog(index freshness.CommitIndex, table *tableState, b
 	}
 	begun.Index, state.start.Earlier = index, nil
 	state.start.Backlog, state.backlogLog = begun, make(chan *changeLog, 1)
-	if log != nil {
+	if log != nil && d.hasMemoryForBacklog(log) {
+		state.backlogBytes = log.byteCount
 		state.backlogLog <- log.takeEntries()
 	}
 	d.reportLoad(state, begun.Cause)
 	return d.replaceState(index, state)
+}
+
+// hasMemoryForBacklog bounds the logs that wait for a loader. Without its log, a loader reads the table with SQL.
+func (d *decoder) hasMemoryForBacklog(log *changeLog) bool {
+	waitingBytes := 0
+	for _, table := range d.tableStates {
+		waitingBytes += len(table.backlogLog) * table.backlogBytes
+	}
+	return waitingBytes == 0 || waitingBytes+log.byteCount <= maxResidentBytes
 }
 
 // restartLoad voids the patches that loaders of table have yet to commit. It leaves a backlog, because such a loader

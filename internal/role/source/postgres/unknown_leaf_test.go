@@ -58,10 +58,22 @@ func TestShortLivedPartitionOutdatesItsTable(t *testing.T) {
 
 func TestBrieflyAttachedTableOutdatesItsParent(t *testing.T) {
 	t.Parallel()
-	for _, isOutage := range []bool{false, true} {
-		t.Run(fmt.Sprint("outage=", isOutage), func(t *testing.T) {
+	// Each statement locks the parent as an attachment in progress does.
+	for _, test := range []struct {
+		laterSQL string
+		isOutage bool
+	}{
+		{"ANALYZE prices", false}, {"ANALYZE prices", true},
+		{"CREATE TABLE four PARTITION OF prices FOR VALUES IN (4)", false},
+		{"CREATE TABLE four PARTITION OF prices DEFAULT PARTITION BY LIST (id); CREATE TABLE five PARTITION OF four DEFAULT", false},
+		{"LOCK prices; DROP TABLE two", false},
+		{"LOCK prices; CREATE TABLE four PARTITION OF other DEFAULT", false},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
+			isOutage := test.isOutage
 			f := newFixture(t, partitionedTable+`; CREATE TABLE two (LIKE prices INCLUDING ALL); INSERT INTO two VALUES (2, 2);
+				CREATE TABLE other (id integer) PARTITION BY LIST (id);
 				CREATE TABLE three PARTITION OF prices FOR VALUES IN (3)`+
 				formatMessageHook("PERFORM pg_advisory_xact_lock_shared(1)"), plainMapping)
 			f.placement.Nodes, f.volatileDisks["a"] = f.placement.Nodes[:1], vfs.NewMem()
@@ -74,8 +86,7 @@ func TestBrieflyAttachedTableOutdatesItsParent(t *testing.T) {
 			}
 			f.server.Execute("ALTER TABLE prices ATTACH PARTITION two FOR VALUES IN (2); UPDATE one SET cents = 101",
 				"ALTER TABLE prices DETACH PARTITION two; UPDATE one SET cents = 102")
-			// This locks the parent as an attachment in progress does.
-			f.connect("BEGIN; ANALYZE prices")
+			f.connect("BEGIN; " + test.laterSQL)
 			if f.execute(holder, "SELECT pg_advisory_unlock(1)"); isOutage {
 				c = f.startConnector("a")
 			}
@@ -92,6 +103,8 @@ func TestCreationOfPartitionInProgressOutdatesNothing(t *testing.T) {
 	c := f.startConnector("a").waitUntilFresh()
 	start := c.GetPosition()
 	migration := f.connect("BEGIN; CREATE TABLE two PARTITION OF prices FOR VALUES IN (2)")
+	c.waitUntilFresh()
+	f.execute(migration, "CREATE TABLE three PARTITION OF prices FOR VALUES IN (3)")
 	c.waitUntilFresh()
 	f.execute(migration, "COMMIT")
 	c.requireNoRefusal("price", start)

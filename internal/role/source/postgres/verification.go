@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	hasWitnessSQL  = `EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND classid = state.tableoid
 		AND objid = hashtext(cluster_id)::oid AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))`
 )
+
+var errLeadingPeer = errors.New("a connector that is further ahead verifies the database's history first")
 
 // verifyHistory returns nil if the server has every commit that was published with its offset, or if
 // s.known bounds all of them, so that the stream will tell. The server's own state proves nothing: a rollback
@@ -110,6 +113,32 @@ func (s *session) findMissingReport(peers []peer) string {
 		}
 	}
 	return ""
+}
+
+// yieldToLeadingPeer ends an unverified session that is far behind a connector which waits for its answer. That one can
+// then verify the history from the same reports, without this one's backlog.
+func (s *session) yieldToLeadingPeer(ctx context.Context, g *gate) error {
+	const isConnectedSQL = `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database()
+		AND starts_with(application_name, $1) AND query_start > now() - $2::interval)`
+	for !s.isVerified && watch.Sleep(ctx, confirmInterval) && !g.hasWatermark.Load() {
+		peers := s.fetchPeers(ctx, &s.peerCalls)
+		if s.findMissingReport(peers) != "" {
+			continue
+		}
+		for _, p := range peers {
+			if !s.checkpoint.Load().isFarBehind(p.checkpoint) {
+				continue
+			}
+			var isConnected bool
+			arguments := []any{formatSlotName(s.name, p.node.Name) + ":", confirmInterval}
+			if err := s.query(ctx, isConnectedSQL, arguments, &isConnected); err != nil {
+				return err
+			} else if isConnected {
+				return errLeadingPeer
+			}
+		}
+	}
+	return nil
 }
 
 // answerChallenge requires a verified session. It answers only the challenge that it has read, so an answer

@@ -5,20 +5,44 @@ import "github.com/jackc/pgx/v5"
 // An attachment is a row of pg_inherits. Like a membership, a deleted one keeps its index entry until every slot has
 // confirmed the changes before its deletion, and a scan counts that entry.
 
-// attachmentCountsSQL takes the OIDs of partitioned tables.
-const attachmentCountsSQL = `SELECT id, visible_count,
-	pg_stat_get_xact_tuples_returned('pg_inherits_parent_index'::regclass) - start_count - visible_count
-	FROM unnest($1::oid[]) AS id,
-	LATERAL (SELECT id AS parent_id, pg_stat_get_xact_tuples_returned('pg_inherits_parent_index'::regclass) AS start_count OFFSET 0) AS start,
-	LATERAL (SELECT count(*) AS visible_count FROM pg_inherits WHERE inhparent = parent_id AND start_count >= 0) AS visible`
+// formatEntryCountSQL returns a subquery for visible_count and invisible_count, the entries that index of the catalog
+// table has for oidSQL in its first column.
+func formatEntryCountSQL(table, index, column, oidSQL string) string {
+	returnedSQL := "pg_stat_get_xact_tuples_returned('" + index + "'::regclass)"
+	return `(SELECT visible_count, ` + returnedSQL + ` - start_count - visible_count AS invisible_count
+		FROM (SELECT ` + oidSQL + ` AS counted_id, ` + returnedSQL + ` AS start_count OFFSET 0) AS start,
+		LATERAL (SELECT count(*) AS visible_count FROM ` + table + ` WHERE ` + column + ` = counted_id AND start_count >= 0) AS visible OFFSET 0)`
+}
 
-// lockedParentsSQL selects those of the tables $1 to which a transaction in progress may have attached a partition.
-// Unlike ANALYZE, that has an exclusive lock on the partition.
-const lockedParentsSQL = `WITH locks AS (SELECT * FROM pg_locks WHERE locktype = 'relation' AND granted
-	AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-	AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock'))
-	SELECT relation FROM locks WHERE relation = ANY ($1::oid[])
-	AND virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE mode = 'AccessExclusiveLock')`
+// attachmentCountsSQL takes the OIDs of partitioned tables.
+var attachmentCountsSQL = `SELECT id, visible_count, invisible_count FROM unnest($1::oid[]) AS id,
+	LATERAL ` + formatEntryCountSQL("pg_inherits", "pg_inherits_parent_index", "inhparent", "id") + ` AS counts`
+
+// parentLocksSQL selects the ParentLock of those tables of $1 that have one. A locked relation that is not visible has
+// been created by the holder. It can only be a partition of the parent, unless the holder has locked a further possible
+// parent, or has created one.
+var parentLocksSQL = `WITH locks AS (SELECT DISTINCT virtualtransaction AS holder, relation FROM pg_locks
+		WHERE locktype = 'relation' AND granted AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+		AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')),
+	relations AS (SELECT holder, relation, relkind, relispartition FROM locks
+		LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = relation OFFSET 0) AS c ON true
+		WHERE holder IN (SELECT holder FROM locks WHERE relation = ANY ($1::oid[])))
+	SELECT parent.relation, parent.holder, (SELECT coalesce(sum(own.invisible_count - children.invisible_count), 0)
+		FROM relations AS created,
+		LATERAL ` + formatEntryCountSQL("pg_index", "pg_index_indexrelid_index", "indexrelid", "created.relation") + ` AS indexes,
+		LATERAL ` + formatEntryCountSQL("pg_inherits", "pg_inherits_relid_seqno_index", "inhrelid", "created.relation") + ` AS own,
+		LATERAL ` + formatEntryCountSQL("pg_inherits", "pg_inherits_parent_index", "inhparent", "created.relation") + ` AS children
+		WHERE created.holder = parent.holder AND created.relkind IS NULL AND indexes.invisible_count = 0 AND NOT EXISTS (
+			SELECT FROM relations AS other WHERE other.holder = parent.holder AND other.relation <> parent.relation
+			AND (other.relkind = 'p' OR other.relkind = 'r' AND NOT other.relispartition)))::bigint
+	FROM locks AS parent WHERE parent.relation = ANY ($1::oid[])`
+
+// ParentLock describes a transaction whose lock on a partitioned table keeps all others from attaching a partition.
+type ParentLock struct {
+	Holder string
+	// CreatedCount is at most the number of partitions that the holder has created for the table.
+	CreatedCount int
+}
 
 // AttachmentCount describes one partitioned table. Invisible counts the attachments that are deleted, rolled back or
 // not yet committed.
@@ -49,13 +73,18 @@ func (c *Catalog) QueueAttachmentCounts(batch *pgx.Batch) map[uint32]AttachmentC
 	return counts
 }
 
-// QueueLockedParents makes batch set isLocked for each of TableDetails.ParentOIDs that a transaction is altering.
-func (c *Catalog) QueueLockedParents(batch *pgx.Batch, isLocked map[uint32]bool) {
-	batch.Queue(lockedParentsSQL, c.listParentOIDs()).Query(func(rows pgx.Rows) error {
-		oids, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
-		for _, oid := range oids {
-			isLocked[oid] = true
-		}
+// QueueParentLocks returns a map that has, once batch has run, the lock on each of TableDetails.ParentOIDs that has one.
+func (c *Catalog) QueueParentLocks(batch *pgx.Batch) map[uint32]ParentLock {
+	locks := map[uint32]ParentLock{}
+	batch.Queue(indexScansSQL)
+	batch.Queue(parentLocksSQL, c.listParentOIDs()).Query(func(rows pgx.Rows) error {
+		var oid uint32
+		var lock ParentLock
+		_, err := pgx.ForEachRow(rows, []any{&oid, &lock.Holder, &lock.CreatedCount}, func() error {
+			locks[oid] = lock
+			return nil
+		})
 		return err
 	})
+	return locks
 }
