@@ -159,9 +159,14 @@ func (h *hedger) advance(ctx context.Context) (isEnded bool) {
 }
 
 // retryAfterRedial reports whether it has started an attempt at a peer that has returned since its last dial.
-// It runs only once no peer of any region is left.
+// It runs only once no peer of any region is left, or the only reply is such as a stopping node gives.
 func (h *hedger) retryAfterRedial(ctx context.Context, elapsed time.Duration) bool {
-	if h.hasRedialed || h.replyCount > 0 {
+	isUnavailable := func(i int) bool {
+		return h.batch.Items[i].State == lookup.StateRefused && h.batch.Items[i].Code == lookup.CodeUnavailable
+	}
+	isRetry := h.replyCount > 0
+	if h.hasRedialed || isRetry && (h.replyCount > 1 || h.options.MaxReplies == 1 || h.isRefused || h.isShed ||
+		!slices.ContainsFunc(h.itemIndexes, isUnavailable)) {
 		return false
 	}
 	h.hasRedialed = true
@@ -173,14 +178,14 @@ func (h *hedger) retryAfterRedial(ctx context.Context, elapsed time.Duration) bo
 	dialCtx, cancel := context.WithTimeout(ctx, min(timeout, h.timeout-elapsed))
 	defer cancel()
 	peers := slices.DeleteFunc(slices.Concat(h.options.Peers, h.options.BackupPeers), func(peer *Peer) bool {
-		return !slices.ContainsFunc(h.attempts, func(a attempt) bool { return a.peer == peer && a.isUnsent })
+		isUnsent := slices.ContainsFunc(h.attempts, func(a attempt) bool { return a.peer == peer && a.isUnsent })
+		// A retry skips a peer that is down.
+		isRedialed := (isUnsent || isRetry) && peer.requestRedial(peer.link.Load(), h.startedAt)
+		return !isUnsent && !isRedialed
 	})
 	for _, peer := range peers {
-		peer.requestRedial(peer.link.Load(), h.startedAt)
-	}
-	for _, peer := range peers {
 		if peer.waitForRedial(dialCtx, h.startedAt) {
-			h.startAttempt(ctx, peer, false)
+			h.startAttempt(ctx, peer, isRetry)
 			return true
 		}
 	}

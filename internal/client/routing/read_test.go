@@ -38,6 +38,7 @@ type fakeNode struct {
 	// refusalCode, unless it is zero, is the lookup.Code with which it refuses at once.
 	refusalCode atomic.Int64
 	isPaused    atomic.Bool
+	isStopping  atomic.Bool
 	// floorDelay is how long a read with a floor waits for it.
 	floorDelay atomic.Int64
 	// writeDelay applies to each new connection.
@@ -54,7 +55,7 @@ func (n *fakeNode) ReadResident(*lookup.Batch) bool {
 
 func (n *fakeNode) ReadPending(ctx context.Context, batch *lookup.Batch) {
 	n.readCount.Add(1)
-	if n.refusalCode.Load() != 0 {
+	if n.refusalCode.Load() != 0 || n.isStopping.Load() {
 		batch.Items[0].Answer = lookup.Answer{State: lookup.StateRefused, Code: lookup.Code(n.refusalCode.Load())}
 		return
 	}
@@ -176,6 +177,21 @@ func TestReadWaitsForSlowHandshakeOfRestartedNode(t *testing.T) {
 		time.AfterFunc(250*time.Millisecond, func() { first.isPaused.Store(false) })
 		defer first.isPaused.Store(false)
 		second.stop()
+		answer, _ := readKey(0)
+		require.Equal(t, "first", string(answer.Value), answer.Reason)
+	})
+}
+
+func TestRefusalOfStoppingNodeIsRetriedOnOneThatHasJustReturned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodesForReader(t, nil, true)
+		first.stop()
+		readKey(0)
+		// The backoff reaches its maximum, so the pool has not redialed first when second stops.
+		time.Sleep(10 * time.Second)
+		first.stop = testenv.Serve(t, first.env)
+		time.Sleep(time.Microsecond)
+		second.isStopping.Store(true)
 		answer, _ := readKey(0)
 		require.Equal(t, "first", string(answer.Value), answer.Reason)
 	})
