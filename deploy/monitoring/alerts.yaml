@@ -214,6 +214,15 @@ groups:
           summary: "Replication slot {{ $labels.slot }} retains {{ $value | humanize1024 }}B of WAL."
           runbook: docs/operate/runbook.md#freshpathwalretained
 
+      - alert: FreshpathStandbyUnfenced
+        expr: |-
+          max by (job) (freshpath_postgres_unfenced_standby) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "PostgreSQL has a standby without a quorum or fencing."
+          runbook: docs/operate/runbook.md#freshpathstandbyunfenced
+
       - alert: FreshpathWritesFailing
         expr: |-
           sum by (job) (rate(freshpath_forwarding_transactions_total{outcome=~"unavailable|unknown"}[30s])) > 0

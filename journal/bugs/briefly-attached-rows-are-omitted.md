@@ -9,8 +9,8 @@
   | option | result |
   | --- | --- |
   | Outdate every partitioned table after a gap between inspections | Not built. Each stall and restart would refuse reads with a floor, and a shorter gap would remain. |
-  | Raise the `Revision` at every increase | An uncommitted `CREATE TABLE ... PARTITION OF` is invisible too, and would outdate its table. So an increase is deferred while a transaction has locked the parent for DDL, unless the last count is over 1 s old. |
+  | Raise the `Revision` at every increase | An uncommitted `CREATE TABLE ... PARTITION OF` is invisible too, and would outdate its table. So [those entries are deferred](later-ddl-hides-brief-attachment.md). |
 
-- **Open:** the check is late if further DDL on the parent is in progress at the next count, within that second (`later-ddl-hides-brief-attachment`). A model tester found that `ANALYZE` sufficed, which is fixed. By reading, it misses an attachment if the server removes an older entry between the same two counts.
+- **Open:** by reading, the count misses an attachment if the server removes an older entry between the same two counts.
 - **Test:** `TestBrieflyAttachedTableOutdatesItsParent` and `TestCreationOfPartitionInProgressOutdatesNothing`.
 - **Cost:** one more index scan of each table's partitions in a heartbeat, without a round trip. A table is also outdated for about a heartbeat after a rolled-back attachment, and when a connector starts while a slot still keeps an entry.

@@ -82,6 +82,9 @@ func (d *decoder) needsOwnSegment(log *changeLog) bool {
 func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) error {
 	// The order decides which table exceeds the size of a frame. A record applies after the rest of its transaction.
 	slices.SortFunc(logs, func(a, b *changeLog) int { return strings.Compare(b.table.Token, a.table.Token) })
+	for i := len(logs) - 1; i > 0; i-- {
+		logs[i-1].laterBytes = logs[i].laterBytes + logs[i].countBytes()
+	}
 	remainingBytes := config.MaxMaxTransactionSize
 	for _, log := range logs {
 		if current := d.tableStates[log.table.name]; current != nil && current.Token == log.table.Token {

@@ -64,6 +64,8 @@ type changeLog struct {
 	hasWideIdentity bool
 	// earlier holds the same changes under the mapping that table replaces. It is set at the commit.
 	earlier *changeLog
+	// laterBytes is the size of the transaction's logs that apply after this one. It is set at the commit.
+	laterBytes int
 }
 
 type leafChange struct {
@@ -257,8 +259,14 @@ func (l *changeLog) removeEntries(sequence int) {
 }
 
 // exceedsLimit can be false for a log that loadSpool would take past maxLogBytes.
-func (l *changeLog) exceedsLimit() bool {
-	return l.byteCount > maxLogBytes || l.spool != nil && l.byteCount+l.spool.last.byteCount > maxLogBytes
+func (l *changeLog) exceedsLimit() bool { return l.countBytes() > maxLogBytes }
+
+// countBytes includes the spool.
+func (l *changeLog) countBytes() int {
+	if l.spool == nil {
+		return l.byteCount
+	}
+	return l.byteCount + l.spool.last.byteCount
 }
 
 // isReplayable reports whether visitEntries gives the whole effect of the transaction.

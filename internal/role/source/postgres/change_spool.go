@@ -97,6 +97,8 @@ func (l *changeLog) loadSpool() error {
 	}
 	defer func() { _ = spool.file.Close() }()
 	l.spool, l.createSpool = nil, nil
+	// Doubling would leave as much garbage again, for each large table of the transaction.
+	l.content = slices.Grow(l.content, spool.last.byteCount+spoolChunkBytes)
 	// These already reflect the rollbacks, after which later changes have had the same sequences.
 	firstChanges, leafRuns := l.firstChanges, l.leafRuns
 	l.firstChanges, l.leafRuns = nil, nil

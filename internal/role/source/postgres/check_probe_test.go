@@ -9,6 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/common/expfmt"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
@@ -100,6 +103,28 @@ func TestUnlimitedWALRetentionIsOnlyWarning(t *testing.T) {
 	f.startConnector("a").requireRows("price:1", "100")
 	_, hasError := f.check(2)
 	require.True(t, hasError)
+}
+
+func TestStandbyThatAppearsAfterTheCheckGetsAWarning(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	c := f.startConnector("a").waitUntilFresh()
+	requireMetric := func(value string) {
+		metrics, err := testutil.CollectAndFormat(prometheus.CollectorFunc(c.collectMetrics), expfmt.TypeTextPlain,
+			"freshpath_postgres_unfenced_standby")
+		require.NoError(t, err)
+		require.Contains(t, string(metrics), "\nfreshpath_postgres_unfenced_standby "+value)
+	}
+	requireMetric("0")
+	f.server.StartStandby("standby_a")
+	c.waitForWarning(`standby "standby_a" is connected, and synchronous_standby_names is empty`)
+	requireMetric("1")
+	f.server.ChangeSetting("synchronous_standby_names", "standby_a")
+	c.waitForWarning("")
+	requireMetric("0")
+	f.server.StartStandby("standby_b")
+	f.server.StartStandby("standby_c")
+	c.waitForWarning("external_fencing")
 }
 
 func TestWarningNamesTheStandbyThatHoldsTheStreamBack(t *testing.T) {

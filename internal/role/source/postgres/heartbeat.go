@@ -154,7 +154,7 @@ func (s *session) measureSlots(ctx context.Context) error {
 // readWarnings also sends the earlier statements of batch.
 func (s *session) readWarnings(ctx context.Context, batch *pgx.Batch) error {
 	var warnings catalog.ServerWarnings
-	catalog.QueueWarnings(batch, s.warnings.Load(), &warnings)
+	catalog.QueueWarnings(batch, s.warnings.Load(), &warnings, len(s.hosts), s.env.Config.Load().Postgres.HasExternalFencing)
 	err := s.control.SendBatch(ctx, batch).Close()
 	if err == nil {
 		s.warnings.Store(&warnings)

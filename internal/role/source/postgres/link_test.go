@@ -114,7 +114,7 @@ func TestLaggingConnectorLeavesTheVerificationToACurrentOne(t *testing.T) {
 	})
 	lagging := f.startConnector("b").waitUntilFresh()
 	f.server.Execute("UPDATE prices SET note = repeat('x', 2000 * 8192)")
-	current.waitUntil("the lag", func() bool { return lagging.checkpoint.Load().isFarBehind(current.checkpoint.Load()) })
+	current.waitUntilFresh()
 	current.isCutOff.Store(true)
 	lagging.isCutOff.Store(true)
 	earlierSession := lagging.streaming.Load()

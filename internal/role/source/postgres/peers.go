@@ -39,7 +39,7 @@ const (
 	peerWaitTimeout = 500 * time.Millisecond
 	// copyTimeout bounds the wait for each frame of a copy.
 	copyTimeout = 10 * time.Second
-	// maxPeerLag is the lag from which a connector leaves work to a more advanced one.
+	// maxPeerLag is the lag from which a peer is asked for no copy.
 	maxPeerLag = 3 * time.Second
 )
 

@@ -26,6 +26,8 @@ var (
 	tableStateMetric = prometheus.NewDesc("freshpath_postgres_table_state", "1 for the state of each mapped table: ready, replacing, loading or blocked. A view appears only while it is blocked.", []string{"table", "state"}, nil)
 	failedRowsMetric = prometheus.NewDesc("freshpath_postgres_failed_rows", "Rows whose keys are refused, because they cannot be converted.", []string{"table"}, nil)
 	streamingMetric  = prometheus.NewDesc("freshpath_postgres_streaming", "1 while the connector follows its slot.", nil, nil)
+	unfencedMetric   = prometheus.NewDesc("freshpath_postgres_unfenced_standby",
+		"1 while the primary has a connected standby without a quorum or external fencing.", nil, nil)
 )
 
 // tableStatus holds no key and no value, because every credential may read it.
@@ -85,6 +87,8 @@ func (c *Connector) collectMetrics(output chan<- prometheus.Metric) {
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
 	sendFlag(streamingMetric, c.streaming.Load() != nil)
+	warnings := c.warnings.Load()
+	sendFlag(unfencedMetric, warnings != nil && warnings.HasUnfencedStandby)
 	for _, status := range c.listTableStatuses() {
 		output <- prometheus.MustNewConstMetric(failedRowsMetric, prometheus.GaugeValue, float64(status.FailedRowCount), status.Table)
 		for _, state := range []string{stateReady, stateReplacing, stateLoading, stateBlocked} {

@@ -116,13 +116,14 @@ func (d *decoder) beginBacklog(index freshness.CommitIndex, table *tableState, b
 	return d.replaceState(index, state)
 }
 
-// hasMemoryForBacklog bounds the logs that wait for a loader. Without its log, a loader reads the table with SQL.
+// hasMemoryForBacklog bounds the logs that wait for a loader, with those that the commit has yet to load. Without its
+// log, a loader reads the table with SQL.
 func (d *decoder) hasMemoryForBacklog(log *changeLog) bool {
-	waitingBytes := 0
+	otherBytes := log.laterBytes
 	for _, table := range d.tableStates {
-		waitingBytes += len(table.backlogLog) * table.backlogBytes
+		otherBytes += len(table.backlogLog) * table.backlogBytes
 	}
-	return waitingBytes == 0 || waitingBytes+log.byteCount <= maxResidentBytes
+	return otherBytes+min(log.byteCount, maxLogBytes) <= maxResidentBytes
 }
 
 // restartLoad voids the patches that loaders of table have yet to commit. It leaves a backlog, because such a loader

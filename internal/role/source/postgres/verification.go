@@ -115,7 +115,7 @@ func (s *session) findMissingReport(peers []peer) string {
 	return ""
 }
 
-// yieldToLeadingPeer ends an unverified session that is far behind a connector which waits for its answer. That one can
+// yieldToLeadingPeer ends an unverified session that is still behind a connector which waits for its answer. That one can
 // then verify the history from the same reports, without this one's backlog.
 func (s *session) yieldToLeadingPeer(ctx context.Context, g *gate) error {
 	const isConnectedSQL = `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database()
@@ -126,7 +126,7 @@ func (s *session) yieldToLeadingPeer(ctx context.Context, g *gate) error {
 			continue
 		}
 		for _, p := range peers {
-			if !s.checkpoint.Load().isFarBehind(p.checkpoint) {
+			if !p.checkpoint.isAfter(s.checkpoint.Load()) {
 				continue
 			}
 			var isConnected bool

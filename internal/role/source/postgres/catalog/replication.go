@@ -71,12 +71,14 @@ func (c *Catalog) checkStandbyNames(serverName string) {
 	}
 }
 
-// serverSQL takes the prefix of the connectors' slots. A physical WAL sender has no database. The source of a setting
-// shows whether the connector's own role hides the server's value.
+// connectedNamesSQL selects the application names of the connected standbys. A physical WAL sender has no database.
+const connectedNamesSQL = `ARRAY(SELECT r.application_name FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
+	WHERE datid IS NULL AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal'))`
+
+// serverSQL takes the prefix of the connectors' slots. The source of a setting shows whether the connector's own role
+// hides the server's value.
 const serverSQL = `SELECT ` + hostingSQL + `, pg_is_in_recovery(), pg_postmaster_start_time(), current_setting('server_version_num')::integer,
-	current_setting('cluster_name'), current_setting('synchronous_standby_names'),
-	ARRAY(SELECT r.application_name FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
-		WHERE datid IS NULL AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal')),
+	current_setting('cluster_name'), current_setting('synchronous_standby_names'), ` + connectedNamesSQL + `,
 	ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT active ORDER BY 1),
 	ARRAY(SELECT format('the server has synchronous_commit=%s', setting) FROM pg_settings
 			WHERE name = 'synchronous_commit' AND setting IN ('off', 'local') AND source NOT IN ('user', 'database', 'database user')
@@ -135,13 +137,18 @@ func CheckServers(servers []*Server, hostCount, connectorCount int, hasExternalF
 			findings = append(findings, Finding{Problem: fmt.Sprintf("servers %s and %s are both primaries; stop the deposed one", primary.Address, server.Address)})
 		}
 	}
-	if primary.standbyNames != "" {
-		findings = append(findings, primary.checkQuorum(distinct, listedCount, hasExternalFencing)...)
-	} else if evidence := primary.describeStandbys(listedCount); evidence != "" && !hasExternalFencing {
-		findings = append(findings, Finding{ConcernsFailover: true, Problem: evidence + ", and synchronous_standby_names is empty, " +
-			"so the primary could confirm freshness after a promotion; make it require a majority of the servers, " + fencingAdvice})
+	return append(findings, primary.checkFencing(distinct, listedCount, hasExternalFencing)...)
+}
+
+// checkFencing requires that the primary s, which is one of servers, could confirm no freshness after a promotion.
+func (s *Server) checkFencing(servers []*Server, listedCount int, hasExternalFencing bool) []Finding {
+	if s.standbyNames != "" {
+		return s.checkQuorum(servers, listedCount, hasExternalFencing)
+	} else if evidence := s.describeStandbys(listedCount); evidence != "" && !hasExternalFencing {
+		return []Finding{{ConcernsFailover: true, Problem: evidence + ", and synchronous_standby_names is empty, " +
+			"so the primary could confirm freshness after a promotion; make it require a majority of the servers, " + fencingAdvice}}
 	}
-	return findings
+	return nil
 }
 
 // describeStandbys returns what shows that the primary s has a standby, or "" for a single server.
