@@ -21,8 +21,8 @@ var (
 	// unsupportedLocales have rules that collate lacks, or has in an obsolete version.
 	unsupportedLocales = strings.Fields("az blo bo br dsb dz et fa-AF fy haw hsb kk-Arab ku lkt lv smn th tk ug uz " +
 		"wae wo yue")
-	// differingLocales order й and і otherwise than ICU does.
-	differingLocales = strings.Fields("bs-Cyrl mk sr-Cyrl")
+	// differingLocales order common letters otherwise than ICU does: й and і, the forms of alef, or a kana before ー.
+	differingLocales = strings.Fields("ar bs-Cyrl ja mk sr-Cyrl")
 	// reorderingLanguages order their own script before all others.
 	reorderingLanguages = strings.Fields("am ar as be bg bn bs chr el fa gu he hi hr hy ja ka kk km kn ko kok ky lo " +
 		"mk ml mn mr my ne or pa ps ru si sr ta te th uk ur yi zh")

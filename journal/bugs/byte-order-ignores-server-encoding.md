@@ -1,4 +1,4 @@
-# The order of bytes ignores the database's encoding (open)
+# The order of bytes ignores the database's encoding
 
 - **Found by:** an independent test (model-labelled).
 - **Promise:** docs/build/views.md: the order of bytes equals `COLLATE "C"`, so such a column needs no `collate`.
@@ -6,5 +6,6 @@
 - **Result:** `postgres check` passes, and the top two are `卵` and `塩`, where SQL has `塩` and `魚`. `WIN1252`, `LATIN9` and `KOI8R` should differ too, and were not run.
 - **Repeats:** 2 of 2, and on 681ca51c. A `UTF8` database passes.
 - **Cause:** SQL compares the bytes of the server's encoding, and a view those of UTF-8. `collation.ordersByBytes` (catalog/view.go) does not consider the encoding.
-- **Suggested fix:** let `ordersByBytes` require `UTF8`, `LATIN1` or `SQL_ASCII`, so that the view must state `collate: bytes`. Document that as the order of code points.
-- **Test:** `test/knownbugs/testdata/postgres/byte-order-ignores-server-encoding/run`.
+- **Fix:** `postgres check` and `config apply` refuse an order of text without `collate` in such a database, and name the repair.
+- **Rejected:** giving those columns a collation in the typing. An upgrade would then refuse views that are right for ASCII text.
+- **Test:** `TestCheckRefusesUnstatedOrderOfAnotherEncoding`.

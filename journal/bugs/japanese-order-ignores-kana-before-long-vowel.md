@@ -1,4 +1,4 @@
-# `collate: ja` ignores the kana before a long vowel mark (open)
+# `collate: ja` ignores the kana before a long vowel mark
 
 - **Found by:** an independent test (model-labelled).
 - **Promise:** docs/build/views.md: only later characters and a few rare letters differ from ICU, and `postgres check` refuses a language that is known to differ.
@@ -9,6 +9,6 @@
   `findCollationRules` neither corrects nor refuses `ja`.
 - **Related:** of 35 locales, with about 400 random words each, `ar` also differs on common letters (`أ` and `إ`, `ى` and `ي`, `ة` and `ت`): 3 adjacent pairs among 45 grocery words.
   `he` differs on `׳`, and `da` and `nb` on `aå`.
-- **Suggested fix:** add `ja` and `ar` to `differingLocales`, or replace each `ー` by the vowel of the preceding kana before the sort key is computed.
-  Compare words of several letters in `TestCollationsEqualICU`.
-- **Test:** `test/knownbugs/testdata/postgres/japanese-order-ignores-kana-before-long-vowel/run`.
+- **Fix:** `postgres check` and `config apply` refuse `ja` and `ar` for a column, as they do `mk`, and name the repairs. A stored view keeps its order, since a corrected one would be another view.
+- **Open:** the rare letters of `he`, `da` and `nb` belong to the known issue on ICU.
+- **Test:** `TestCheckRefusesOrderThatDiffersFromSQL`.

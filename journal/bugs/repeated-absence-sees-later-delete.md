@@ -1,4 +1,4 @@
-# A pipelined FGET of an absent key sees the DEL that follows it (open)
+# A pipelined FGET of an absent key sees the DEL that follows it
 
 - **Found by:** an independent test (model-labelled), which checks random pipelines over private keys against their exact history.
 - **Promise:** "no read sees a write that follows it" (docs/build/protocols.md). Without that `DEL` the answer would break P2.
@@ -7,5 +7,6 @@
   Without the `DEL` the reply has the value. Random pipelines under pauses and delays had 42 such answers among 51,177.
 - **Cause:** `RefuseChangedAnswers` (internal/frontend/service/repeat.go) takes equal `Found`, `Version` and `Value` for an unchanged row. Every absence has version 0, so a `SET` and a `DEL` between the two lookups look like no change.
   It is a remainder of [this fix](pipelined-read-sees-later-delete.md).
-- **Suggested fix:** renew an answer only if the repeat's `ValidFrom` is at most the earlier answer's `ValidThrough`, or if its as-of is below the index of the later write.
-- **Test:** `test/knownbugs/testdata/history/repeated-absence-sees-later-delete`.
+- **Fix:** a repeated absence renews the earlier one only if their intervals meet.
+- **Cost:** such a read is also refused if its repeat needs a fill, which knows no earlier interval.
+- **Test:** `TestRepeatOfAgedAbsenceDoesNotSeeLaterDelete`.

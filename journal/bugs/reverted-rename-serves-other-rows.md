@@ -1,4 +1,4 @@
-# A reverted rename leaves fresh states with the other table's rows (open)
+# A reverted rename leaves fresh states with the other table's rows
 
 - **Found by:** an independent test (model-labelled).
 - **Promise:** an answer equals the source's state at its as-of, also across DDL (docs/start/promises.md, docs/build/postgresql.md). The known issues list only a brief attachment.
@@ -7,6 +7,7 @@
 - **Result:** a watch gets the fresh state `(swapped, 100, 10)`, where SQL had `(swapped, 200, 20)`. Later as-ofs are right.
 - **Repeats:** 2 of 2, and on 681ca51c. With a running connector, the table is outdated and that state is omitted.
 - **Cause:** both inspections give the same `Shape`, apart from `LeafColumn.Version`, which `findLeafCause` ignores without a rewrite. The record keeps its token and `Revision`.
-- **Suggested fix:** keep the `xmin` of the table's `pg_class` and `pg_namespace` rows in the record. Raise the `Revision` if that or a mapped column's `Version` differs, as for a brief attachment.
-  A `GRANT` or a new default then outdates the table for one heartbeat, and loads nothing. Otherwise widen the known issue of the brief attachment.
-- **Test:** `test/knownbugs/testdata/postgres/reverted-rename-serves-other-rows/run`.
+- **Fix:** the record keeps the versions of the row type, the schema and the unmapped columns, from cluster version 5. Its `Revision` rises if the first two differ, or if two columns were altered of which one is mapped. The row type changes with a rename, but not with a `GRANT` or most other DDL. One altered column cannot have lent its name, so a new default still outdates nothing.
+- **Cost:** such DDL outdates its table for about a heartbeat, and loads nothing.
+- **Open:** by reading, a `search_path` that is changed and changed back between two inspections has the same effect on a `from` without a schema.
+- **Test:** `TestRevertedRenameOutdatesItsTable`.

@@ -3,6 +3,7 @@ package views
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -95,7 +96,7 @@ func TestCheckRefusesOrderThatDiffersFromSQL(t *testing.T) {
 		"collate: en, where: row.libc < 'm'":                 ownRules,
 		"collate: en, select: 'max([row.libc, row.libc])'":   ownRules,
 	}
-	for tag := range knownInversions {
+	for _, tag := range append(slices.Collect(maps.Keys(knownInversions)), "ar", "ja") {
 		expectedProblems["top: {limit: 1, by: row.icu, collate: "+tag+"}"] = otherLetters
 	}
 	for fields, expected := range expectedProblems {
@@ -122,4 +123,21 @@ func TestCheckRefusesOrderThatDiffersFromSQL(t *testing.T) {
 	findings, err := postgres.Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
 	require.NoError(t, err)
 	require.Contains(t, catalog.FormatScript(findings), "collate: bytes}", "the proposed migration passes the check")
+}
+
+func TestCheckRefusesUnstatedOrderOfAnotherEncoding(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute("CREATE DATABASE japanese TEMPLATE template0 ENCODING 'EUC_JP' LOCALE 'C'")
+	server.Database = "japanese"
+	server.Execute("CREATE TABLE words (id int PRIMARY KEY, word text)")
+	d := loadDatabase(t, server, map[string]string{"word": formatMapping("words", "word:<id>")})
+	for top, isRefused := range map[string]bool{"by: row.word": true, "by: row.word, collate: bytes": false, "by: row.id": false} {
+		views := map[string]string{"v": "from: 'word:<id>', key: 'v:all', top: {limit: 1, " + top + "}"}
+		cfg, err := config.Parse("test.yaml", d.formatConfig([]string{"word"}, views))
+		require.NoError(t, err)
+		findings, err := postgres.Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
+		require.NoError(t, err)
+		assert.Equal(t, isRefused, strings.Contains(catalog.FormatScript(findings), "the database's encoding"), top)
+	}
 }

@@ -69,3 +69,14 @@ func TestRepeatOfAgedReadDoesNotSeeLaterWrite(t *testing.T) {
 		require.Equal(t, "OK", replies[4])
 	})
 }
+
+func TestRepeatOfAgedAbsenceDoesNotSeeLaterDelete(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
+		f.cache.SetBehavior(fakecache.Behavior{GetCommitDelay: delayCommits(time.Second), Age: time.Second})
+		c.sendCommands("SET rec:a 1", "FGET order:a", "DEL order:a")
+		synctest.Wait()
+		f.cache.SetRows("order:a", "placed")
+		f.cache.SetBehavior(fakecache.Behavior{GetReadDelay: delayKeys(time.Millisecond, "order")})
+		require.Regexp(t, `^\[refused .*a later write of the connection`, c.readReplies(3)[1])
+	})
+}

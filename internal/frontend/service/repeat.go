@@ -109,14 +109,19 @@ func (p *Repeat) RefuseChangedAnswers(items map[*lookup.Item]bool) {
 	for _, group := range p.groups {
 		for i := group.start; i < group.end; i++ {
 			repeated, earlier := &p.Batch.Items[i].Answer, &group.read.Batch.Items[p.itemIndexes[i]]
-			if items[earlier] && repeated.State == lookup.StateAnswered && (earlier.State != lookup.StateAnswered ||
-				repeated.Found != earlier.Found || repeated.Version != earlier.Version ||
-				!bytes.Equal(repeated.Value, earlier.Value)) {
+			if items[earlier] && repeated.State == lookup.StateAnswered && !renewsAnswer(repeated, &earlier.Answer) {
 				repeated.RefuseWithCode(lookup.CodeBudgetExceeded, "the answer aged behind earlier commands of this "+
 					"connection, and a later write of the connection may have changed the row")
 			}
 		}
 	}
+}
+
+// renewsAnswer reports whether the row has not changed from earlier to repeated. An absence has no version, so only
+// its interval excludes a write and a delete in between.
+func renewsAnswer(repeated, earlier *lookup.Answer) bool {
+	return earlier.State == lookup.StateAnswered && repeated.Found == earlier.Found && repeated.Version == earlier.Version &&
+		bytes.Equal(repeated.Value, earlier.Value) && (repeated.Found || repeated.ValidFrom <= max(earlier.AsOf, earlier.ValidThrough))
 }
 
 // ReplaceAnswers follows ReadAgain. If getsAnotherRepeat holds for a read, its refused keys become pending.

@@ -249,6 +249,12 @@ func (r *reconciler) planRecords(
 			next.Revision++
 		}
 		next.UsesBindingsRules = next.UsesBindingsRules || r.lacksBindingsRules(&next)
+		if next.UsesBindingsRules && next.Shape != nil {
+			next.NameVersions = a.catalog.Details[table].NameVersions
+		}
+		if previous.getToken() == next.Token && next.Revision == previous.Revision && a.isExtended && !previous.keepsNames(&next) {
+			next.Revision++
+		}
 		planned[table] = next
 	}
 	return planned, nil

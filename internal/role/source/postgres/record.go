@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -74,6 +75,8 @@ type recordExtension struct {
 	LeafLoadCount uint64 `json:",omitempty"`
 	// UsesBindingsRules selects the decoding of version.Bindings, in decoder.applyLog and tableState.needsLeafEntries.
 	UsesBindingsRules bool `json:",omitempty"`
+	// NameVersions is from catalog.TableDetails. It needs UsesBindingsRules.
+	NameVersions catalog.NameVersions `json:",omitzero"`
 }
 
 // decodeRecord returns a record without a shape for format version 1, and for a damaged one. That of an earlier release
@@ -156,6 +159,17 @@ func (r *record) describeRefusal() string {
 // keepsRows reports whether the table's rows are of mapping, and were complete at some index. It accepts a nil r.
 func (r *record) keepsRows(mapping string) bool {
 	return r != nil && mapping != "" && r.Mapping == mapping && (r.IsStaged || r.IsLoaded && r.Shape != nil)
+}
+
+// keepsNames is false if the mapping may have named another table or column at some time between r and next. To
+// lend its name to another column, a column and that other one must both be altered.
+func (r *record) keepsNames(next *record) bool {
+	if r.Shape == nil || next.Shape == nil {
+		return true
+	}
+	before, after := cmp.Or(r.NameVersions, next.NameVersions), next.NameVersions
+	alteredCount := r.Shape.CountAlteredColumns(next.Shape)
+	return before.Table == after.Table && (alteredCount == 0 || alteredCount == 1 && before == after)
 }
 
 // queueRecordSwap makes batch replace the record previous, which may be nil, or fail with errRecordConflict.

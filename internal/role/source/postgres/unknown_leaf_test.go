@@ -97,6 +97,33 @@ func TestBrieflyAttachedTableOutdatesItsParent(t *testing.T) {
 	}
 }
 
+func TestRevertedRenameOutdatesItsTable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable+"; ALTER TABLE prices ADD next_cents integer"+
+		formatMessageHook("PERFORM pg_advisory_xact_lock_shared(1)"), plainMapping)
+	f.placement.Nodes = f.placement.Nodes[:1]
+	c := f.startConnector("a").waitUntilFresh()
+	holder := f.connect("SELECT")
+	const swapSQL = "ALTER TABLE prices RENAME cents TO old; ALTER TABLE prices RENAME next_cents TO cents; " +
+		"ALTER TABLE prices RENAME old TO next_cents;"
+	for sql, isOutdated := range map[string]bool{
+		"ALTER TABLE prices RENAME TO other; ALTER TABLE other RENAME TO prices":   true,
+		"ALTER SCHEMA public RENAME TO other; ALTER SCHEMA other RENAME TO public": true,
+		swapSQL + swapSQL: true,
+		"ALTER TABLE prices ALTER cents SET DEFAULT 1; GRANT SELECT ON prices TO PUBLIC": false,
+	} {
+		start := c.waitUntilFresh().GetPosition()
+		f.execute(holder, "SELECT pg_advisory_lock(1)")
+		f.waitUntilBlocking(holder)
+		f.server.Execute(sql)
+		cents := pgtest.Query[string](f.server, "UPDATE prices SET cents = cents + 1 RETURNING cents::text")
+		f.execute(holder, "SELECT pg_advisory_unlock(1)")
+		c.requireRows("price:1", cents)
+		require.Equal(t, isOutdated, c.listCausesByValue(start)[cents] != "", sql)
+	}
+	require.Zero(t, c.countReloads())
+}
+
 func TestCreationOfPartitionInProgressOutdatesNothing(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, partitionedTable, plainMapping)

@@ -32,12 +32,21 @@ func (l Leaf) HasMembership() bool { return !strings.HasSuffix(l.Attachment, " 0
 type TableDetails struct {
 	// AttributeCount includes the dropped columns.
 	AttributeCount int
+	NameVersions   NameVersions
 	// DefaultLeaves are the leaves that can take over the keys of a removed one.
 	DefaultLeaves []uint32
 	// ParentOIDs are the table and those of its descendants that are partitioned.
 	ParentOIDs []uint32
 	// Suspension is empty, or says why the stream may omit changes at present. If it has, a later Shape shows that.
 	Suspension string
+}
+
+// NameVersions reveals a rename that was undone.
+type NameVersions struct {
+	// Table covers the table's schema and its row type, which little other DDL changes.
+	Table string
+	// OtherColumns covers the columns that are not mapped, and the dropped ones.
+	OtherColumns uint64
 }
 
 // RemoveLeaves returns s without the leaves that next lacks, and their OIDs in ascending order.

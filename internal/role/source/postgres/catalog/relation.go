@@ -96,6 +96,7 @@ var errSearchPathChanged = errors.New("the search_path of the role or the databa
 // relationsSQL takes the names of the tables and of the publication. It resolves a name itself, because
 // to_regclass fails on a schema that the role may not use.
 var relationsSQL = `SELECT parts[cardinality(parts)]::name::text, (SELECT json_build_object('schema', quote_ident(nspname), 'isPartition', relispartition,
+		'nameVersion', concat(n.xmin, ' ', (SELECT xmin FROM pg_type WHERE oid = reltype)),
 		'isSchemaUsable', has_schema_privilege(n.oid, 'USAGE'), 'isReadable', has_table_privilege(c.oid, 'SELECT'), 'hasRowSecurity', row_security_active(c.oid),
 		'reader', ` + formatReaderSQL(missingPrivilegesSQL) + `, 'members', (` + membersSQL + `))
 		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -107,7 +108,7 @@ var relationsSQL = `SELECT parts[cardinality(parts)]::name::text, (SELECT json_b
 
 // relation is a row of relationsSQL.
 type relation struct {
-	Schema                                                  string
+	Schema, NameVersion                                     string
 	IsPartition, IsSchemaUsable, IsReadable, HasRowSecurity bool
 	Reader                                                  Reader
 	// Members starts with the table itself.

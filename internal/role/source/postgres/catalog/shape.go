@@ -117,6 +117,21 @@ func (s *Shape) KeepsColumnName(next *Shape, fact Fact) bool {
 	return before.Number == after.Number && before.Version == after.Version
 }
 
+// CountAlteredColumns returns the most columns of s whose catalog rows differ in one leaf of next.
+func (s *Shape) CountAlteredColumns(next *Shape) (maxCount int) {
+	for oid, before := range s.Leaves {
+		after, isFound := next.Leaves[oid]
+		count := 0
+		for i := 0; isFound && i < min(len(s.Columns), len(next.Columns)); i++ {
+			if s.Layouts[before.Layout][i].Version != next.Layouts[after.Layout][i].Version {
+				count++
+			}
+		}
+		maxCount = max(maxCount, count)
+	}
+	return maxCount
+}
+
 // KeepsUniqueKey reports whether an index has kept the key unique at all times from s to next, in each leaf of both.
 func (s *Shape) KeepsUniqueKey(next *Shape) bool {
 	for oid, before := range s.Leaves {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
@@ -117,6 +119,13 @@ func (t *tableCheck) buildShape() {
 		}
 	}
 	t.details.AttributeCount = t.root.AttributeCount
+	otherVersions := fmt.Sprint(t.root.AttributeCount)
+	for _, other := range t.root.Attributes {
+		if !slices.Contains(t.shape.ColumnNumbers, other.Number) {
+			otherVersions += " " + other.Version
+		}
+	}
+	t.details.NameVersions = NameVersions{Table: t.NameVersion, OtherColumns: xxh3.HashString(otherVersions)}
 	t.checkShapeSize()
 	// PostgreSQL rejects updates of a published table without a replica identity, so this comes last.
 	t.checkPublication()

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,7 +18,8 @@ import (
 const collationSQL = `SELECT json_build_object('name', collname, 'isNondeterministic', NOT collisdeterministic,
 	'provider', CASE collprovider WHEN 'd' THEN datlocprovider ELSE collprovider END,
 	'locale', CASE collprovider WHEN 'd' THEN coalesce(datlocale, datcollate) ELSE coalesce(colllocale, collcollate) END,
-	'hasRules', CASE collprovider WHEN 'd' THEN daticurules ELSE collicurules END IS NOT NULL)
+	'hasRules', CASE collprovider WHEN 'd' THEN daticurules ELSE collicurules END IS NOT NULL,
+	'hasOtherByteOrder', getdatabaseencoding() NOT IN ('UTF8', 'LATIN1', 'SQL_ASCII'))
 	FROM pg_collation, pg_database WHERE pg_collation.oid = attcollation AND datname = current_database()`
 
 var (
@@ -32,6 +34,8 @@ type collation struct {
 	// Provider is "b" for the builtin one, "c" for the C library, and "i" for ICU.
 	Name, Provider, Locale       string
 	IsNondeterministic, HasRules bool
+	// HasOtherByteOrder says that the bytes of the database's encoding are not in the order of code points.
+	HasOtherByteOrder bool
 }
 
 func (c *collation) ordersByBytes() bool {
@@ -101,11 +105,18 @@ func (v *ViewCheck) listDifferingOrders(view *config.View) []viewlang.ColumnOrde
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(view.ColumnOrders), func(order viewlang.ColumnOrder) bool {
+		if order.Language == "" {
+			return !v.hasCollation(func(c *collation) bool { return c.HasOtherByteOrder })
+		}
 		return !order.DiffersFromICU && !v.hasOwnRules(order.Collation)
 	})
 }
 
 func (v *ViewCheck) describeOrder(order viewlang.ColumnOrder) string {
+	if order.Language == "" {
+		return order.Field.LocateError(errors.New("SQL orders this text by its bytes in the database's encoding, and a view " +
+			"by those in UTF-8; write `collate: bytes`, which accepts the difference")).Error()
+	}
 	repair, cause := "", "ICU orders some letters of that language otherwise"
 	if v.hasOwnRules(order.Collation) {
 		repair = fmt.Sprintf("give the column an ICU collation without rules, such as \"%s-x-icu\"; or ", order.Language)
@@ -119,10 +130,12 @@ func (v *ViewCheck) describeOrder(order viewlang.ColumnOrder) string {
 
 // hasOwnRules reports whether a mapped table has a collation called name that is not one of ICU's languages.
 func (v *ViewCheck) hasOwnRules(name string) bool {
+	return v.hasCollation(func(c *collation) bool { return c.Name == name && (c.Provider == "c" || c.HasRules) })
+}
+
+func (v *ViewCheck) hasCollation(isSelected func(*collation) bool) bool {
 	return slices.ContainsFunc(v.relations, func(r *relation) bool {
-		return r != nil && slices.ContainsFunc(r.Members[0].Attributes, func(a attribute) bool {
-			return a.Collation.Name == name && (a.Collation.Provider == "c" || a.Collation.HasRules)
-		})
+		return r != nil && slices.ContainsFunc(r.Members[0].Attributes, func(a attribute) bool { return isSelected(&a.Collation) })
 	})
 }
 
