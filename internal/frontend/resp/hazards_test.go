@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/testing/fakecache"
 )
 
@@ -78,5 +79,26 @@ func TestRepeatOfAgedAbsenceDoesNotSeeLaterDelete(t *testing.T) {
 		f.cache.SetRows("order:a", "placed")
 		f.cache.SetBehavior(fakecache.Behavior{GetReadDelay: delayKeys(time.Millisecond, "order")})
 		require.Regexp(t, `^\[refused .*a later write of the connection`, c.readReplies(3)[1])
+	})
+}
+
+func TestQueuedReadFollowsALaterConfiguration(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
+		applyConfig := func(budget, field string) {
+			cfg, err := config.Parse("test.yaml", []byte("paths: {all: {tables: [order, rec, copy], budget: "+budget+"}}\n"+
+				`views: {copy: {from: "order:<id>", key: "copy:<id>", select: {`+field+": row}}}"))
+			require.NoError(t, err)
+			f.env.Config.Store(cfg)
+		}
+		for _, next := range []struct{ budget, field, key string }{{"5s", "a", "order:a"}, {"10m", "b", "copy:a"}} {
+			applyConfig("10m", "a")
+			f.cache.SetRows(next.key, "old")
+			f.cache.SetBehavior(fakecache.Behavior{GetCommitDelay: delayCommits(time.Second)})
+			c.sendCommands("SET rec:a 1", "FGET "+next.key)
+			synctest.Wait()
+			applyConfig(next.budget, next.field)
+			f.cache.SetRows(next.key, "new")
+			require.Regexp(t, `^\[fresh new `, c.readReplies(2)[1], "%+v", next)
+		}
 	})
 }

@@ -141,6 +141,10 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 		j.Catalog.ExtendFloors(&w.floors, w.catalogRevision, w.lastWriteIndex)
 		w.catalogRevision = j.Catalog.Revision
 	}
+	// The commands of a transaction share the snapshot that its first one has checked.
+	if !isReading && (!j.isTransaction || j.encodedCount == 0) {
+		w.server.service.ReopenOutdatedItems(&j.Read)
+	}
 	output := w.output
 	pathCount := len(j.Catalog.PathNames)
 	w.floors.RaiseFloor(service.PathID(pathCount-1), 0)

@@ -51,6 +51,27 @@ func (s *Service) rebindItems(read *Read) (hasPendingItem bool) {
 	return hasPendingItem
 }
 
+// ReopenOutdatedItems makes pending the answers of a queued read whose definition or limits a later configuration has
+// replaced. One that the new definition cannot replace keeps the old one, for which its repeat is refused.
+func (s *Service) ReopenOutdatedItems(read *Read) {
+	if read.checkedConfig == s.Env.Config.Load() {
+		return
+	}
+	current := s.LoadCatalog()
+	read.checkedConfig = current.config
+	for i := range read.Batch.Items {
+		item := &read.Batch.Items[i]
+		table, err := current.findTable(item.Key)
+		if item.State != lookup.StateAnswered || err == nil && table.definitionID == item.DefinitionID &&
+			item.Limits.Intersect(table.definition.Path.Limits) == item.Limits {
+			continue
+		}
+		if item.Answer = (lookup.Answer{}); !read.Batch.Range.IsSet() && current.findReplacement(read.Catalog, item.Key) != nil {
+			item.DefinitionID = table.definitionID
+		}
+	}
+}
+
 // findReplacement returns the table of key, or nil if it needs more access or other floors than it did in earlier.
 func (c *Catalog) findReplacement(earlier *Catalog, key []byte) *tableEntry {
 	before, beforeErr := earlier.findTable(key)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -18,7 +19,9 @@ import (
 // Read holds the keys of one or more requests that have the same options. It is reusable after Reset.
 type Read struct {
 	Catalog *Catalog
-	Batch   lookup.Batch
+	// checkedConfig is the latest configuration with which ReopenOutdatedItems has compared the answers.
+	checkedConfig *config.Config
+	Batch         lookup.Batch
 	// Routes has an element for each item of Batch.
 	Routes []Route
 	// StartedAt is a clock reading from after the resident keys were looked up.
@@ -32,6 +35,7 @@ type Read struct {
 // BeginRead gives an empty read the current Catalog, the delivery reserve and the budget for reply memory.
 func (s *Service) BeginRead(read *Read) {
 	read.Catalog = s.LoadCatalog()
+	read.checkedConfig = read.Catalog.config
 	read.Batch.Reserve, read.Batch.Arena.Memory.Budget = read.Catalog.config.Cache.DeliveryReserve, &s.Env.ReplyMemory
 }
 

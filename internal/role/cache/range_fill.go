@@ -15,6 +15,9 @@ const (
 	spareRowCount = 3
 	// maxStatusRetries bounds the fills that follow one whose upstream has another table status than the stream.
 	maxStatusRetries = 2
+	// A page has up to maxPageStatusRetries, since it cannot wait as a key does. The further ones follow a delay that
+	// doubles from minFloorWait.
+	maxPageStatusRetries = 5
 	// maxPageFills bounds the pages that wait for the upstreams of one dataset.
 	maxPageFills = 8192
 	// maxLargePartBytes is the most that a part takes: a page, and the row that ends it.
@@ -47,8 +50,11 @@ func (t *tableRead) fetchParts(task *keyTask) {
 			selected.MaxBytes = lookup.MaxPageBytes
 			continue
 		}
-		if part.Code == lookup.CodeTableUnavailable && !t.isOutdated() && retryCount < maxStatusRetries {
+		if part.Code == lookup.CodeTableUnavailable && !t.isOutdated() && retryCount < maxPageStatusRetries {
 			// Any DDL outdates a table for a moment. The upstream may be in one that the stream has left or not reached.
+			if retryCount >= maxStatusRetries {
+				watch.Sleep(d.ctx, min(minFloorWait<<(retryCount-maxStatusRetries), t.parent.computeTimeout()/2))
+			}
 			t.waitForPosition(d.loadProgress().Position + freshness.CommitIndex(retryCount))
 			floor, retryCount = d.loadProgress().Position, retryCount+1
 			continue

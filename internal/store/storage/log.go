@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,9 +22,10 @@ const (
 	maxLogFileBytes = 32 << 20
 	// minLogFileCount keeps the retention accurate when it is small.
 	minLogFileCount = 8
-	// maxUnwrittenCount is how many segments without changes share one record. It bounds how far the
-	// position of an idle store falls back in a crash.
-	maxUnwrittenCount = 256
+	// Segments without changes share one record up to maxUnwrittenCount, and for maxUnwrittenDuration after the last
+	// record. These bound how far the position of an idle store falls back in a crash.
+	maxUnwrittenCount    = 256
+	maxUnwrittenDuration = 50 * time.Millisecond
 	// maxWriteBytes bounds the changes in one write, and so the buffer.
 	maxWriteBytes = 1 << 20
 )
@@ -59,6 +61,7 @@ type changeLog struct {
 	// The records end at writtenPosition. No change lies between it and position.
 	writtenPosition, position freshness.CommitIndex
 	unwrittenCount            int
+	writtenAt                 time.Time
 	// writeErr is that of a failed record, which no other may follow or replace.
 	writeErr error
 }
@@ -68,7 +71,8 @@ func (l *changeLog) append(segment change.Segment) (isFileComplete bool, err err
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.position = segment.Through
-	if l.unwrittenCount++; len(segment.Changes) == 0 && l.unwrittenCount < maxUnwrittenCount {
+	if l.unwrittenCount++; len(segment.Changes) == 0 && l.unwrittenCount < maxUnwrittenCount &&
+		time.Since(l.writtenAt) < maxUnwrittenDuration {
 		return false, nil
 	}
 	if err := l.writeRecord(segment.Changes); err != nil {
@@ -108,7 +112,7 @@ func (l *changeLog) writeRecord(changes change.Batch) (err error) {
 	file.byteCount += int64(recordHeaderBytes + len(changes))
 	file.isSynced = false
 	file.addSeekPoint(seekPoint{position: l.position, offset: file.byteCount})
-	l.writtenPosition, l.unwrittenCount = l.position, 0
+	l.writtenPosition, l.unwrittenCount, l.writtenAt = l.position, 0, time.Now()
 	return nil
 }
 

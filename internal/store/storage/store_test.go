@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -183,6 +184,11 @@ func TestEmptySegmentsShareRecords(t *testing.T) {
 		index, err := store.ReadRows(nil, nil)
 		require.NoError(t, err)
 		require.EqualValues(t, 3*maxUnwrittenCount, index)
+
+		// A source that reboots on old disks relies on the position of an idle replica.
+		time.Sleep(maxUnwrittenDuration)
+		require.NoError(t, store.ApplySegment(change.Segment{From: index, Through: index + 1}))
+		require.Equal(t, 4, writeCount)
 	})
 }
 

@@ -140,7 +140,9 @@ func (r *differentialRun) runSteps() {
 		case choice < 20:
 			time.Sleep(time.Duration(r.random.IntN(40)) * time.Millisecond)
 		case choice == 20:
+			// After a reboot, a stall of both sessions would cause a snapshot, which ends the streams that are compared.
 			b.stop()
+			r.volatileDisks["b"] = b.env.VolatileFileSystem
 			b = r.startConnector("b")
 		}
 	}
@@ -261,7 +263,6 @@ func (r *differentialRun) replayStream(c *runningConnector, start, last freshnes
 			stored[key] = tablestatus.Row{Value: next.Value, IsFound: true, Version: next.Index}
 		}
 	})
-	r.t.Logf("compared_count=%d", comparedCount)
 	require.Greater(r.t, comparedCount, *stepCount/10)
 	return hashes
 }
