@@ -1,4 +1,4 @@
-# A queued Redis reply keeps the old budget and view definition after `config apply` (open)
+# A queued Redis reply keeps the old budget and view definition after `config apply`
 
 - **Found by:** an independent test (model-labelled), from reading the queue of the Redis front end.
 - **Promise:** P2, by which "a tightened budget holds once `config apply` has succeeded". Also "once the command succeeds, no read returns a row of the old definition" (docs/build/views.md).
@@ -7,5 +7,7 @@
   That age shows that the cache made the reply after the change. It shows in every run, and also on 681ca51c. Reads that are sent after the change, behind the same backlog, are right.
 - **Cause:** a queued job keeps the answers of its first lookup, with their `Limits`. `needsRepeat` and `IsOutdated` (internal/frontend/resp/repeat.go, internal/frontend/service/repeat.go) classify them by those limits, and never compare `job.Catalog` with the current one.
   The queue holds up to 16 MiB of values for as long as the client keeps accepting output. `ComputeExpiry` gives output that is already made the old budget too.
-- **Suggested fix:** before a queued job is encoded, repeat its reads if the catalog has changed, and rebind them. Bound the expiry of output by `freshness.LimitsLease`, or reset a connection with unsent answers at a change that restricts them.
-- **Test:** `test/knownbugs/testdata/history/queued-reply-keeps-old-budget`.
+- **Fix:** before a queued job is encoded under a later configuration, each answer with another definition or looser limits becomes pending, and is repeated. A view's key takes the new definition if that needs no other access or floor. Otherwise it is refused, as is a page.
+- **Open:** output that was encoded before the change, and waits in the socket, keeps its old expiry. A lease on it would reset every slow reader of a long budget.
+- **Cost:** one comparison of pointers for each job.
+- **Test:** `TestQueuedReadFollowsALaterConfiguration`.

@@ -226,6 +226,10 @@ export class Session {
    * transaction cannot be ordered after a commit that starts afterwards.
    */
   async commit({ sets = {}, deletes = [], ifVersions = {}, requestId }: Transaction): Promise<CommitIndex> {
+    for (const [name, entries] of Object.entries({ sets, ifVersions })) {
+      // Object.entries finds none in a Map.
+      if (Symbol.iterator in entries) throw new InvalidError(`${name} is iterable, expected a plain object`);
+    }
     for (const [key, value] of Object.entries(sets)) {
       // ioredis would store any other value as its String().
       if (typeof value !== "string" && !Buffer.isBuffer(value)) {

@@ -214,6 +214,7 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     }
     await assert.rejects(writer.commit({ ifVersions: { [price]: index }, deletes: [price] }), ConflictError);
     await assert.rejects(writer.commit({ ifVersions: { [price]: 2 ** 53 }, deletes: [price] }), InvalidError);
+    await assert.rejects(writer.commit({ ifVersions: new Map([[price, 1]]) as never, deletes: [price] }), /expected a plain object/);
   });
 
   await test(`${mode}: unmodified library`, async (context) => {

@@ -85,16 +85,11 @@ func TestFillIsRepeatedAfterDDLThatTheStreamHasLeft(t *testing.T) {
 func TestPageIsRepeatedWhileTheStreamLagsBehindDDL(t *testing.T) {
 	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
 		valid := c.model.commitWrite("_table:price", "")
+		time.Sleep(settleDelay)
+		setLag([]*fakeUpstream{c.sourceLog}, time.Second)
 		status := tablestatus.Status{Cause: "DDL", LastValid: tablestatus.Interval{From: valid, Through: valid}}
 		c.model.commitWrite("_table:price", string(status.Encode()), "price:{s}:a", "1")
-		time.Sleep(settleDelay)
-		setLag(c.replicas, time.Minute)
-		c.model.commitWrite("_table:price", "")
-		time.Sleep(settleDelay)
-		time.AfterFunc(600*time.Millisecond, func() {
-			setLag(c.replicas, 0)
-			c.model.commitWrite("price:b", "2")
-		})
+		time.AfterFunc(600*time.Millisecond, func() { c.model.commitWrite("_table:price", "") })
 		c.requireFreshPage("price:{s}:", lookup.Range{Limit: 10}, 0)
 	})
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/text/encoding/charmap"
+
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
 // partialCharmaps are the single-byte server encodings in which some bytes have no character.
@@ -17,7 +19,25 @@ var partialCharmaps = map[string]*charmap.Charmap{
 }
 
 // textEncoding converts between a connection's text and UTF-8. The zero value changes nothing.
-type textEncoding struct{ charmap *charmap.Charmap }
+type textEncoding struct {
+	charmap *charmap.Charmap
+	// keepsUndefinedBytes says that each undefinedByteMarker is followed by its byte, so that keys stay distinct.
+	keepsUndefinedBytes bool
+}
+
+// undefinedByteMarker stands for a byte without a character. It is never part of valid UTF-8.
+const undefinedByteMarker = 0xff
+
+// selectRules returns the encoding for the rows of table.
+func (e textEncoding) selectRules(table *record) textEncoding {
+	e.keepsUndefinedBytes = table.UsesBindingsRules
+	return e
+}
+
+func (e textEncoding) decodeField(text []byte) catalog.Field {
+	text = e.decodeText(text)
+	return catalog.Field{Text: text, IsInvalid: e.keepsUndefinedBytes && e.charmap != nil && !utf8.Valid(text)}
+}
 
 // disableConversion keeps the server from converting text if that can fail. It would end the stream at one byte
 // that has no character, even in a column that is not mapped.
@@ -36,10 +56,10 @@ func (e textEncoding) decodeText(text []byte) []byte {
 	}
 	decoded := make([]byte, 0, len(text))
 	for _, code := range text {
-		if character := e.charmap.DecodeByte(code); character == utf8.RuneError {
-			decoded = append(decoded, 0xff)
-		} else {
+		if character := e.charmap.DecodeByte(code); character != utf8.RuneError {
 			decoded = utf8.AppendRune(decoded, character)
+		} else if decoded = append(decoded, undefinedByteMarker); e.keepsUndefinedBytes {
+			decoded = append(decoded, code)
 		}
 	}
 	return decoded
@@ -51,8 +71,13 @@ func (e textEncoding) encodeText(text string) string {
 		return text
 	}
 	var encoded []byte
-	for _, character := range text {
+	for len(text) > 0 {
+		character, length := utf8.DecodeRuneInString(text)
 		code, _ := e.charmap.EncodeRune(character)
+		if e.keepsUndefinedBytes && text[0] == undefinedByteMarker && len(text) > 1 {
+			code, length = text[1], 2
+		}
+		text = text[length:]
 		encoded = append(encoded, code)
 	}
 	return string(encoded)

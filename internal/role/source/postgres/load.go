@@ -192,7 +192,7 @@ func (l *loader) readTables(
 				return s.query(ctx, sql, arguments, result)
 			})
 		}
-		reader := tableReader{conn: conn, encoding: l.encoding, shape: table.Shape, isInSnapshot: true,
+		reader := tableReader{conn: conn, encoding: l.encoding.selectRules(table), shape: table.Shape, isInSnapshot: true,
 			findRole: findRole}
 		initial := reader
 		sink := &tableSink{Sorter: sorted, name: name, hasLeafIndex: table.HasLeafIndex, indexesFailures: true}

@@ -140,13 +140,14 @@ func (r *relation) bindNewColumns(b *binding, encoding textEncoding) {
 // readTuple sets b.row and b.key. oldTuple, which may be empty, supplies the unchanged TOAST values that
 // belong to the replica identity. isComplete is false if others remain.
 func (b *binding) readTuple(tuple, oldTuple []catalog.Field, encoding textEncoding) (isComplete bool, err error) {
-	isComplete = true
+	isComplete, encoding = true, encoding.selectRules(b.table.record)
 	for i, index := range b.tupleIndexes {
 		field := tuple[index]
 		if field.IsUnchanged && len(oldTuple) > 0 && oldTuple[index].Text != nil {
 			field = oldTuple[index]
 		}
-		b.row[i] = catalog.Field{Text: encoding.decodeText(field.Text), IsUnchanged: field.IsUnchanged}
+		b.row[i] = encoding.decodeField(field.Text)
+		b.row[i].IsUnchanged = field.IsUnchanged
 		isComplete = isComplete && !b.row[i].IsUnchanged
 	}
 	b.key, err = b.table.Shape.AppendKey(b.key[:0], b.row)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/write"
@@ -248,4 +250,23 @@ func TestOnlySystemRowsCanBeCommitted(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "three", string(value))
 	require.Equal(t, second.Index, version)
+}
+
+func TestBytesWithoutCharacterKeepKeysDistinct(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute("CREATE DATABASE windows TEMPLATE template0 ENCODING win1252")
+	server.Database = "windows"
+	const insertSQL = `INSERT INTO prices VALUES (convert_from('\x%s', 'win1252'), convert_from('\x%s', 'win1252'));`
+	f := newFixture(t, "CREATE TABLE prices (id text PRIMARY KEY, note text);"+fmt.Sprintf(insertSQL, "81", "31")+
+		fmt.Sprintf(insertSQL, "8d", "32"), `tables: [{from: prices, key: "price:id", value: note}]`, server)
+	f.placement.Nodes, f.volatileDisks["a"], f.clusterVersion = f.placement.Nodes[:1], vfs.NewMem(), version.Bindings-1
+	f.startConnector("a").waitUntilFresh().stop()
+	f.clusterVersion = version.Bindings
+	c := f.startConnector("a")
+	c.requireRows("price:\xff\x81", "1", "price:\xff\x8d", "2")
+	server.Execute(fmt.Sprintf(insertSQL, "8f", "90"))
+	rows, _ := c.waitUntilFresh().listRows()
+	require.Len(t, rows, 3)
+	require.Contains(t, rows["price:\xff\x8f"], "is not valid UTF-8")
 }

@@ -21,6 +21,7 @@ var sessionSettings = map[string]string{
 	"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0", "idle_session_timeout": "0",
 	"wal_sender_timeout": "20s", "plan_cache_mode": "force_generic_plan", "jit": "off",
 	"default_transaction_read_only": "off", "transaction_timeout": "0", "enable_tidscan": "on", "quote_all_identifiers": "off",
+	"array_nulls": "on",
 	// These end the backend of a failed host, with its locks, also while it is sending.
 	"tcp_user_timeout": "30s", "tcp_keepalives_idle": "10s", "tcp_keepalives_interval": "5s",
 	// The server sends a running transaction in blocks of this size, so its commit delays later ones only by the last block.

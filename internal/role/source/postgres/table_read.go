@@ -142,7 +142,7 @@ func (r *tableReader) visitRows(result *pgconn.ResultReader, visit rowVisitor) (
 			continue
 		}
 		for i := range row {
-			row[i].Text = r.encoding.decodeText(result.Values()[i])
+			row[i] = r.encoding.decodeField(result.Values()[i])
 		}
 		if key, err = r.shape.AppendKey(key[:0], row); err != nil {
 			err = fmt.Errorf("%w: %w", errUnreadable, err)
@@ -241,7 +241,7 @@ func (l *loader) waitForWriters(ctx context.Context) error {
 }
 
 func (l *loader) runReader(ctx context.Context, read func(*tableReader) error) error {
-	return runTableReader(ctx, l.conn, l.encoding, l.name, l.table.Shape, read)
+	return runTableReader(ctx, l.conn, l.encoding.selectRules(l.table.record), l.name, l.table.Shape, read)
 }
 
 // runTableReader sets tableLockTimeout only for read. The loader's writes may have to wait for a standby.

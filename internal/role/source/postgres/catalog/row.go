@@ -58,6 +58,8 @@ type Field struct {
 	Text []byte
 	// IsUnchanged marks a TOAST value that an update did not send.
 	IsUnchanged bool
+	// IsInvalid says that Text stands for bytes that have no character in the database's encoding.
+	IsInvalid bool
 }
 
 // RowFormat turns the rows of one SQL table into the keys and values of one base table.
@@ -156,7 +158,7 @@ func appendSingleValue(buffer []byte, column *Column, field Field, previous []by
 	switch {
 	case field.IsUnchanged:
 		return append(buffer, previous...), nil
-	case column.IsArray:
+	case column.IsArray || field.IsInvalid:
 		return appendField(buffer, column, field.Text)
 	case column.BaseOID == pgtype.ByteaOID:
 		return hex.AppendDecode(buffer, bytes.TrimPrefix(field.Text, []byte(`\x`)))
