@@ -83,7 +83,7 @@ func TestFillIsRepeatedAfterDDLThatTheStreamHasLeft(t *testing.T) {
 }
 
 func TestPageIsRepeatedWhileTheStreamLagsBehindDDL(t *testing.T) {
-	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+	runWithCluster(t, withPostgres, 1, func(_ *testing.T, c *testCluster) {
 		valid := c.model.commitWrite("_table:price", "")
 		time.Sleep(settleDelay)
 		setLag([]*fakeUpstream{c.sourceLog}, time.Second)
