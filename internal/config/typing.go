@@ -22,7 +22,7 @@ type Typing struct {
 	ChangedAt map[string]freshness.CommitIndex `json:"changed_at,omitempty"`
 	// UntypedViews names the views that were written for a release without types, and are migrated.
 	UntypedViews []string `json:"untyped_views,omitempty"`
-	// HasCanonicalText is that of each viewlang.Definition. It needs version.Bindings.
+	// HasCanonicalText is that of each viewlang.Definition, and also allows its RejectsCutKeyParts. It needs version.Bindings.
 	HasCanonicalText bool `json:"has_canonical_text,omitempty"`
 }
 

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/viewlang"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 const (
@@ -44,7 +46,12 @@ type View struct {
 	// language, unless that is the written one.
 	IsUntyped    bool
 	MigratedYAML string
+	// MaxRoutedTagBytes, unless it is zero, is the length of a hash tag above which the stand-in of an input with that
+	// tag can be in another slot.
+	MaxRoutedTagBytes int
 
+	// fromTable is the one of Definition.FromTable.
+	fromTable *Table
 	// writtenText is the CanonicalText before a migration.
 	writtenText      string
 	stageCount       int
@@ -127,6 +134,10 @@ func (b *builder) linkView(view *View) {
 			view.ColumnTables, text = append(view.ColumnTables, name), fmt.Appendf(text, "columns of %s;", name)
 		}
 	}
+	b.linkStandIns(view)
+	if view.RejectsCutKeyParts {
+		text = append(text, "cut key parts;"...)
+	}
 	digest := sha256.Sum256(text)
 	view.Fingerprint = hex.EncodeToString(digest[:12])
 	if view.isComputedOnRead = view.Refusal != ""; view.isComputedOnRead {
@@ -134,4 +145,21 @@ func (b *builder) linkView(view *View) {
 	}
 	view.CanEscalate = view.HasKnownInputKeys() && len(view.InputViews) == 0
 	view.isComputedOnRead = view.CanEscalate && !slices.ContainsFunc(view.BaseTables, func(name string) bool { return !view.IsPartitionedBy(name) })
+}
+
+// linkStandIns sets the fields for the SQL rows whose key is too long.
+func (b *builder) linkStandIns(view *View) {
+	view.fromTable = b.findTable(view.FromTable)
+	view.RejectsCutKeyParts = view.CanBaseRowsFail && view.ReadsLongKeyParts && b.config.Typing.HasCanonicalText
+	for _, name := range view.BaseTables {
+		if literals := b.findTable(name).keyLiterals; len(literals) > 1 {
+			maxLength, _ := keyformat.ComputeStandInLengths(literals)
+			view.MaxRoutedTagBytes = min(cmp.Or(view.MaxRoutedTagBytes, maxLength), maxLength)
+		}
+	}
+}
+
+// FindFromStandInPrefix is Table.FindStandInPrefix of the `from` table.
+func (v *View) FindFromStandInPrefix(fromPrefix []byte) []byte {
+	return v.fromTable.FindStandInPrefix(fromPrefix)
 }

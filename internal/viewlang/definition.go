@@ -89,6 +89,9 @@ type Definition struct {
 	// CanBaseRowsFail says that a value of a base table can be from lookup.EncodeRowFailure, as on a
 	// PostgreSQL source. On the embedded source the same bytes are ordinary data.
 	CanBaseRowsFail bool
+	// ReadsLongKeyParts is set by Compile if a part of the `from` key that a stand-in can cut has any other use than in
+	// OutputMapping. RejectsCutKeyParts makes such a use fail.
+	ReadsLongKeyParts, RejectsCutKeyParts bool
 	// ColumnTables lists the inputs whose rows have a field for each mapped SQL column, even a null one. A row fails if
 	// it reads any other field of these, because null would be a wrong answer after DROP COLUMN or RENAME COLUMN.
 	ColumnTables []string

@@ -409,7 +409,8 @@ func (e *Evaluator) evaluateExpression(compiled *expression) (jsonValue, error) 
 
 func (e *Evaluator) resolveReference(target *variable) (jsonValue, error) {
 	if target.kind == referenceKeyPart {
-		return newStringValue(e.parts[target.index]), nil
+		text, err := e.readKeyPart(target.index)
+		return newStringValue(text), err
 	}
 	row, scan := &e.rows[target.index], &e.scans[target.index]
 	if target.plainKinds != 0 && scan.isScanned && scan.holdsRow(row.Value, e.generation) {

@@ -68,14 +68,14 @@ func (c *checker) splitSpan(e *expression) (values []*expression) {
 
 func (c *checker) checkOutputKey() {
 	d := c.definition
-	readBoundaries := d.readBoundaries
+	readBoundaries, readsLongKeyParts := d.readBoundaries, d.ReadsLongKeyParts
 	key := c.expandKey(d.key)
 	if d.Kind == KindProjection {
 		d.OutputMapping = d.key.findMapping(d.from)
 	}
 	if d.OutputMapping != nil {
 		// The key is the same wherever its parts end.
-		d.readBoundaries = readBoundaries
+		d.readBoundaries, d.ReadsLongKeyParts = readBoundaries, readsLongKeyParts
 	}
 	partTypes := make([]*valueType, len(key.values))
 	d.key.parts = make([]keyPart, len(key.values))

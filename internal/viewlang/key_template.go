@@ -39,7 +39,7 @@ type keyPart struct {
 }
 
 // render appends the key for the rows that are bound in evaluator. After an error it has appended the
-// text before the part that failed. It sets evaluator.boundaries, and returns the result of findBoundaries.
+// text that is known. It sets evaluator.boundaries, and returns the result of findBoundaries.
 func (t *keyTemplate) render(buffer []byte, e *Evaluator) (_ []byte, missed BoundarySet, _ error) {
 	start := len(buffer)
 	buffer = append(buffer, t.layout.literals[0]...)
@@ -47,7 +47,10 @@ func (t *keyTemplate) render(buffer []byte, e *Evaluator) (_ []byte, missed Boun
 	for i := range t.parts {
 		extended, err := t.parts[i].appendText(buffer, t.layout.parts[i], e)
 		if err != nil {
-			return buffer, 0, err
+			extended, err = t.appendCutPart(buffer, &t.parts[i], e, err)
+		}
+		if err != nil {
+			return extended, 0, err
 		}
 		buffer, e.partEnds = append(extended, t.layout.literals[i+1]...), append(e.partEnds, len(extended)-start)
 	}
@@ -58,6 +61,23 @@ func (t *keyTemplate) render(buffer []byte, e *Evaluator) (_ []byte, missed Boun
 		missed = e.findBoundaries(t.layout, aliasString(buffer[start:]))
 	}
 	return buffer, missed, nil
+}
+
+// appendCutPart follows the failure of part with err. If that copies a part that a stand-in has cut, it appends the known
+// text. The output key of OutputMapping takes the whole part instead, and so is a stand-in too.
+func (t *keyTemplate) appendCutPart(buffer []byte, part *keyPart, e *Evaluator, err error) ([]byte, error) {
+	cut, isCut := errors.AsType[cutPartError](err)
+	if !isCut || !part.isVerbatim {
+		return buffer, err
+	}
+	switch index, isKeyPart := part.values[0].getKeyPart(); {
+	case !isKeyPart:
+		return buffer, err
+	case t == e.definition.key && e.definition.OutputMapping != nil:
+		return append(buffer, e.parts[index]...), nil
+	default:
+		return append(buffer, cut.keptText...), err
+	}
 }
 
 // appendText appends the part with the encoding of target. It returns errNullKeyPart if target has no such value.
@@ -87,7 +107,8 @@ func (p *keyPart) appendText(buffer []byte, target *valueType, e *Evaluator) (_ 
 // appendPlaceholder appends a string as it is, and a number in its shortest form.
 func (e *Evaluator) appendPlaceholder(buffer []byte, placeholder *expression) ([]byte, error) {
 	if index, isKeyPart := placeholder.getKeyPart(); isKeyPart {
-		return append(buffer, e.parts[index]...), nil
+		text, err := e.readKeyPart(index)
+		return append(buffer, text...), err
 	}
 	value, err := e.evaluateExpression(placeholder)
 	switch {

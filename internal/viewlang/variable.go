@@ -79,6 +79,7 @@ func (c *checker) bindName(target reference) *variable {
 		bound := c.placeholders[target.index]
 		c.definition.readBoundaries |= bound.outerBoundaries
 		c.definition.copiedBoundaries |= bound.outerBoundaries | bound.innerBoundaries
+		c.definition.ReadsLongKeyParts = c.definition.ReadsLongKeyParts || bound.valueType.canBeCut()
 		return newKeyPartVariable(bound.partIndex, bound.valueType)
 	case referenceRow:
 		row := c.rows[target.index]

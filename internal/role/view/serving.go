@@ -3,6 +3,7 @@ package view
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -73,9 +74,19 @@ func (b *Builder) findReadableDataset(key []byte, fingerprint string) (serving.D
 		return nil, err
 	case !d.slots.Contains(keyspace.ComputeSlot(key)):
 		return nil, fmt.Errorf("node=%s builds slots=%s, not slot=%d", b.env.Self.Name, d.slots, keyspace.ComputeSlot(key))
+	case d.mayLackStandIn(key):
+		return nil, fmt.Errorf("view=%s has sharded builders, and so cannot serve a hash tag above %d bytes",
+			d.view.Name, d.view.MaxRoutedTagBytes)
 	case d.tracker.Load().Newest.Moment == freshness.UnknownMoment:
 		return nil, fmt.Errorf("view=%s has not caught up yet on node=%s", d.view.Name, b.env.Self.Name)
 	default:
 		return d, nil
 	}
+}
+
+// mayLackStandIn reports whether an input of the row at key whose own key is too long would go to another builder.
+func (d *dataset) mayLackStandIn(key []byte) bool {
+	maxBytes := d.view.MaxRoutedTagBytes
+	return 0 < maxBytes && maxBytes < len(key) && d.slots != keyspace.AllSlots &&
+		len(keyspace.GetHashTag(key)) > maxBytes && slices.ContainsFunc(d.view.BaseTables, d.view.IsPartitionedBy)
 }

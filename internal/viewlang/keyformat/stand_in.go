@@ -59,3 +59,9 @@ func FindStandInPrefix(literals []string, prefix []byte) []byte {
 	}
 	return nil
 }
+
+// CutStandInSuffix returns the text before the first column's cut, if text is from a stand-in and has one.
+func CutStandInSuffix(text string) (keptText string, isCut bool) {
+	keptText, suffix, _ := strings.Cut(text, string(rune(StandInSeparator)))
+	return keptText, len(suffix) >= standInSuffixBytes-1
+}

@@ -1,0 +1,46 @@
+package dataflow_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
+)
+
+func TestStandInFailsTheGroupsOfItsTrueKey(t *testing.T) {
+	previous := parseWithColumns(t, map[string]string{"owner": "integer", "directory": "text", "name": "text"}, `
+paths: {all: {tables: [file, copy, grouped, above, measured, filtered, owned], budget: 2s, policy: refuse}}
+postgres: {tables: [{from: files, key: "file:{owner}:directory:name"}]}
+views:
+  copy: {from: "file:{<o>}:<d>:<n>", key: "copy:{<o>}:<d>:<n>", select: row.owner}
+  grouped: {from: "file:{<o>}:<d>:<n>", key: "grouped:{<o>}:<d>", aggregate: {n: count()}}
+  above: {from: "copy:{<o>}:<d>:<n>", key: "above:{<o>}:<d>", aggregate: {n: count()}}
+  measured: {from: "file:{<o>}:<d>:<n>", key: "measured:{<o>}:<len(d)>", aggregate: {n: count()}}
+  filtered: {from: "file:{<o>}:<d>:<n>", where: len(d) == 1500, key: "filtered:{<o>}", aggregate: {n: count()}}
+  owned: {from: "file:{<o>}:<d>:<n>", key: "owned:{<o>}", aggregate: {n: count()}}
+`)
+	current := previous.Recompile(config.Typing{Tables: previous.Typing.Tables, HasCanonicalText: true})
+	directory := strings.Repeat("d", 1500)
+	standIn := string(keyformat.FindStandInPrefix(current.Postgres.Tables[0].KeyLiterals, []byte("file:{1}:"+directory+":"))) +
+		strings.Repeat("0", 2*keyformat.StandInHashBytes) + ":name"
+	for name, suffix := range map[string]string{
+		"grouped": ":" + directory, "above": ":" + directory, "measured": ":1500", "filtered": "", "owned": "",
+	} {
+		view := current.FindTable([]byte(name)).View
+		require.Equal(t, name == "owned", previous.HasView(view), "view=%s", name)
+		h, key := newHarness(view, keyspace.AllSlots), name+":{1}"+suffix
+		h.writeRows(t, 2, "file:{1}:"+directory+":a", `{"owner":1}`, "file:{2}:"+directory+":a", `{"owner":2}`,
+			"file:{1}:short:a", `{"owner":1}`, standIn, baseFailure)
+		h.requireFailure(t, key, "row")
+		require.Equal(t, `{"n":1}`, h.readRow(name+":{2}"+suffix))
+		if len(suffix) > len(directory) {
+			require.Equal(t, `{"n":1}`, h.readRow(name+":{1}:short"))
+		}
+		h.writeRows(t, 3, standIn, "")
+		require.Contains(t, h.readRow(key), `{"n":`)
+	}
+}
