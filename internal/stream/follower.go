@@ -34,6 +34,8 @@ type FollowerOptions struct {
 	Sink      Sink
 	// Tracker has the Sink's position and lineage when Run starts, and follows it.
 	Tracker *freshness.Tracker
+	// SharedBuffer is optional.
+	SharedBuffer *SharedBuffer
 }
 
 // Follower keeps a Sink up to date from the best of several upstreams.
@@ -42,6 +44,8 @@ type Follower struct {
 	host     Host
 	queue    *eventQueue
 	upstream atomic.Pointer[topology.Node]
+	// bufferUse is the part of SharedBuffer.
+	bufferUse bufferUse
 	// statusFailure is the error of the last status call, or nil.
 	statusFailure atomic.Pointer[string]
 	// receivedPosition is the position that the Sink will have once the queue is empty.
@@ -117,7 +121,9 @@ func (f *Follower) Run(ctx context.Context) error {
 	s := supervisor{Follower: f, selector: selector{self: f.host.Self, resetMode: f.Request.Reset},
 		replies: make(chan func())}
 	group.Go(func() error { return s.run(groupCtx) })
-	return group.Wait()
+	err := group.Wait()
+	f.SharedBuffer.addSegmentBytes(&f.bufferUse, -f.bufferUse.segmentBytes)
+	return err
 }
 
 // applyEvents publishes each position and watermark only after the Sink has applied its changes.
@@ -156,6 +162,7 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		f.SharedBuffer.addSegmentBytes(&f.bufferUse, -len(next.segment.Changes))
 		f.publishProgress(next.segment.Through, next.watermark)
 	}
 }

@@ -38,7 +38,9 @@ func (s *spool) push(segment change.Segment) error {
 		record.Changes = slices.Clone(s.newest.Changes)
 	}
 	s.stored = append(s.stored, record)
-	s.newest.From, s.newest.Changes = segment.Through, s.newest.Changes[:0]
+	if s.newest.From, s.newest.Changes = segment.Through, s.newest.Changes[:0]; cap(s.newest.Changes) > 4*spoolRecordBytes {
+		s.newest.Changes = nil
+	}
 	if s.memoryBytes += len(record.Changes); s.memoryBytes > maxSpoolMemoryBytes {
 		return s.writeError
 	}

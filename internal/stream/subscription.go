@@ -112,6 +112,8 @@ func (f *Follower) startSubscription(
 		defer close(s.ended)
 		defer f.upstream.Store(nil)
 		s.err = s.run(s.ctx, upstream, &request)
+		s.parts = nil
+		f.SharedBuffer.setPartBytes(&f.bufferUse, 0)
 		if s.resetIndex != 0 {
 			f.queue.push(event{kind: kindFailure}, 0)
 		}
@@ -206,11 +208,15 @@ func (s *subscription) receiveFrame() error {
 	if s.spool != nil {
 		s.markBusy(idleTimeout)
 	}
-	if received.kind == kindUpdate && s.spool != nil {
+	isSpooled := received.kind == kindUpdate && s.spool != nil
+	if isSpooled {
 		err = s.spoolUpdate(received)
 	} else {
 		s.enqueueEvent(received, s.conn.MeasureFrameWait(received.sendTime))
-		err = s.waitForApplier()
+	}
+	s.SharedBuffer.setPartBytes(&s.bufferUse, len(s.parts)*targetFrameBytes)
+	if err == nil && (!isSpooled || len(s.parts) > 0) {
+		err = s.waitForApplier(isSpooled)
 	}
 	latest := *s.receiverStatus.Load()
 	if latest.lastFrameAt = s.host.Clock.Now(); reported.Moment > latest.watermark.Moment {
@@ -246,6 +252,7 @@ func (s *subscription) recordAdvance(position freshness.CommitIndex, watermark f
 }
 
 func (s *subscription) enqueueEvent(received event, wait time.Duration) {
+	s.SharedBuffer.addSegmentBytes(&s.bufferUse, len(received.segment.Changes))
 	s.queue.push(received, wait)
 	position := max(received.segment.Through, s.getReceivedPosition())
 	s.receivedPosition.Store(uint64(position))
@@ -275,9 +282,15 @@ func (s *subscription) recordLateness(lateness time.Duration) {
 	}
 }
 
-func (s *subscription) waitForApplier() error {
-	for s.queue.isFull() {
+// waitForApplier returns once the SharedBuffer and, unless ignoresQueue, the queue have room for another frame.
+func (s *subscription) waitForApplier(ignoresQueue bool) error {
+	for {
+		released := s.SharedBuffer.checkAdmission(&s.bufferUse)
+		if released == nil && (ignoresQueue || !s.queue.isFull()) {
+			return nil
+		}
 		select {
+		case <-released:
 		case <-s.queue.popped:
 		case <-time.After(pollInterval):
 		case <-s.conn.Closed():
@@ -285,7 +298,6 @@ func (s *subscription) waitForApplier() error {
 		}
 		s.markBusy(lagCheckDelay)
 	}
-	return nil
 }
 
 // spoolUpdate never waits for the applier, so the subscription stays at the end of upstream's log.

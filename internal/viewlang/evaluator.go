@@ -105,6 +105,17 @@ func (e *Evaluator) SetRowsImmutable(areImmutable bool) {
 	e.generation++
 }
 
+// ReleaseInputs drops every reference to earlier rows and keys, which would keep their whole buffers alive.
+func (e *Evaluator) ReleaseInputs() {
+	e.generation++
+	clear(e.fields)
+	clear(e.parts[:cap(e.parts)])
+	for i := range e.scans {
+		e.scans[i].row = nil
+		clear(e.scans[i].members)
+	}
+}
+
 // GetTotalStepCount returns a sum that each evaluation raises by its steps.
 func (e *Evaluator) GetTotalStepCount() int { return e.machine.totalStepCount }
 

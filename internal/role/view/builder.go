@@ -6,7 +6,7 @@
 //     transaction boundary, across crashes, restarts and damaged disks (TestReadsMatchSourceUnderFaults).
 //   - Copies give the same rows at the same index, so a subscriber can resume on another copy or
 //     after a restart (TestSubscriberResumesWithoutReset).
-//   - Views share no stream, lock or file, so one never ages another (TestAddedViewIsRefusedUntilCaughtUp).
+//   - Views share no stream, lock or file, so one ages another only while memory is short (TestAddedViewIsRefusedUntilCaughtUp).
 //   - A large change blocks no read (TestPreviousAsOfIsServedDuringLargeChange).
 //   - A large view moves to disk, and then restarts without a load (TestLargeViewMovesToDisk).
 //   - A view that fits in neither is refused (TestViewPastMemoryLimitIsRefusedAndOthersAreServed).
@@ -29,6 +29,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/replication/streaming"
+	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -43,6 +44,7 @@ type Builder struct {
 	// standbyWorkers is replaced as a whole. It can briefly share one with workers.
 	standbyWorkers atomic.Pointer[[]*worker]
 	preparations   chan preparation
+	inputBuffer    stream.SharedBuffer
 	// maxResidentBytes is the size from which a view may move to disk although memory is free.
 	maxResidentBytes int
 }
@@ -52,7 +54,7 @@ func New(env *environment.Environment) (*Builder, error) {
 	b := &Builder{
 		env: env, directory: env.FileSystem.PathJoin(env.DataDirectory, "views"), evictions: make(chan eviction, 1),
 		pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), preparations: make(chan preparation),
-		maxResidentBytes: defaultMaxResidentBytes,
+		maxResidentBytes: defaultMaxResidentBytes, inputBuffer: stream.SharedBuffer{MaxBytes: maxInputBytes},
 	}
 	env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_view_max_memory_bytes", Help: "builder.max_memory, for all views of the node.",

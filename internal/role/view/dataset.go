@@ -25,6 +25,8 @@ const (
 	maxLockedChangeCount = 256
 	// diskCostFactor divides that for a view on disk, whose changes take longer.
 	diskCostFactor = 4
+	// maxRetainedSegmentBytes is the size up to which scratch memory may keep pointing into a segment.
+	maxRetainedSegmentBytes = 1 << 20
 )
 
 var errStopped = errors.New("the view is no longer built by this node")
@@ -190,7 +192,7 @@ func (d *dataset) splitSegment(segment change.Segment, apply func(from, through 
 	}
 	err := apply(from, segment.Through, changes)
 	// After a large transaction the slice would keep its memory, and that of the segment.
-	if d.decoded = changes; cap(changes) > 16*maxLockedChangeCount {
+	if d.decoded = changes; cap(changes) > 16*maxLockedChangeCount || len(segment.Changes) > maxRetainedSegmentBytes {
 		d.decoded = nil
 	}
 	return err

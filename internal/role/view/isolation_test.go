@@ -3,10 +3,12 @@ package view
 import (
 	"fmt"
 	"log/slog"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -243,5 +245,17 @@ func TestCostlyRowsAreNotEvaluatedInline(t *testing.T) {
 		require.NoError(t, restore.Commit())
 		value, _ := readWithoutBlocking(d, "listing:0")
 		require.Equal(t, isInline, value != "", "cents=%s", cents)
+	}
+}
+
+func TestAppliedSegmentIsNotRetained(t *testing.T) {
+	for _, name := range []string{"listing", "total", "doubled"} {
+		d := newFanOutDataset(t, name, 1)
+		changes := listPrices(3, 100, `2,"padding":"`+strings.Repeat("x", 20<<10)+`"`)
+		reference := weak.Make(&changes[0])
+		require.NoError(t, d.ApplySegment(change.Segment{From: 2, Through: 3, Changes: changes}))
+		runtime.GC()
+		require.True(t, reference.Value() == nil, "view=%s", name)
+		runtime.KeepAlive(d)
 	}
 }

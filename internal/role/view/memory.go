@@ -35,6 +35,9 @@ const (
 	shrinkPollInterval = 10 * time.Millisecond
 )
 
+// maxInputBytes bounds the changes that all views together have received and not applied.
+const maxInputBytes = 128 << 20
+
 // minRecentBytes lets the subscribers and the log of a view continue while the rows fill the limit.
 const minRecentBytes = 4 << 20
 

@@ -88,6 +88,7 @@ func (w *worker) followStream(ctx context.Context, sink stream.Sink, tracker *fr
 	follower := streaming.NewFollower(w.builder.env, w.builder.pool, stream.FollowerOptions{
 		Request:        stream.Request{Dataset: stream.BaseDataset, Filter: filter, Reset: stream.ResetToSnapshot},
 		ListCandidates: w.listCandidates, GetBudget: w.getBudget, Sink: sink, Tracker: tracker,
+		SharedBuffer: &w.builder.inputBuffer,
 	})
 	w.follower.Store(follower)
 	return follower.Run(ctx)

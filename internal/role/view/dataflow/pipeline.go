@@ -241,6 +241,9 @@ func (p *Pipeline) applyBatch(changes []change.Change, isState bool) Result {
 	}
 	p.applyPending(index)
 	p.saveMemberPresence(index)
+	for _, s := range p.stages {
+		s.evaluator.ReleaseInputs()
+	}
 	return p.result
 }
 
