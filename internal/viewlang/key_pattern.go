@@ -134,9 +134,6 @@ func (c *checker) bindSubstrings(layout *keyLayout) {
 // DependsOnSplit reports whether `split: first` could change the rows of the view. It must follow Compile.
 func (d *Definition) DependsOnSplit() bool { return d.readBoundaries&d.from.dividedBoundaries != 0 }
 
-// SplitsAtFirst reports whether the view has `split: first`.
-func (d *Definition) SplitsAtFirst() bool { return d.from.splitsAtFirst }
-
 func (s segment) getPlaceholderType(layout *keyLayout) *valueType {
 	switch {
 	case s.span != nil && s.span.isUntyped():

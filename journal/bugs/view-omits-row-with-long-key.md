@@ -4,7 +4,7 @@
 - **How it showed:** the group of the true text was fresh without the row. A filter or an expression over the column used the cut text.
 - **Cause:** such a row is stored as a failure under a stand-in key, and a view took the stand-in's columns for the row's.
 - **Fix:** reading a cut key part fails, as reading a field of a failed row does. The row then fails every key that starts with the known text.
-  A view with the key of its input keeps the stand-in, so the views above it do the same. A watch of a computed view's prefix also follows the stand-ins of its `from` table.
+  A view with the key of its input keeps the stand-in, so the views above it do the same. A watch of a computed view's prefix also follows the stand-ins of its `from` table, and its page of inputs is refused while one exists.
   A sharded builder refuses a hash tag that a stand-in would cut, because that stand-in goes to another shard.
 - **Rejected:** deriving the scope from stored contributions without a new fingerprint. A view that 681ca51c left on disk would retract a scope that it never counted.
 - **Still open,** from reading the code: a `from` pattern that divides a column at a separator within its cut text does not match the stand-in.

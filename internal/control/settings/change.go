@@ -167,17 +167,15 @@ func (c *Change) replaceConfig(previous, next *Document) error {
 	return suggestForce(append(listConfigRisks(before, after, next.Topology), listAccessRisks(before, after, next.Credentials)...))
 }
 
-// checkConfigSyntax refuses a configuration that a binary whose newest version is clusterVersion cannot parse.
+// checkConfigSyntax refuses a configuration that a binary whose newest version is clusterVersion cannot parse. No
+// release without `split` can run beside this one or open its data.
 func checkConfigSyntax(cfg *config.Config, clusterVersion version.Cluster) error {
 	if clusterVersion < version.Ranges && cfg.Cache.CoalescingDelay != nil {
 		return fmt.Errorf("cache.coalescing_delay needs cluster version %d; first run `freshpath cluster finalize`",
 			version.Ranges)
 	}
 	for _, table := range cfg.Tables {
-		if view := table.View; clusterVersion == version.Initial && view != nil && !view.IsUntyped && view.SplitsAtFirst() {
-			return fmt.Errorf("view %s has `split`, which needs cluster version %d; "+
-				"first run `freshpath cluster finalize`", view.Name, version.Partitions)
-		} else if clusterVersion < version.Ranges && view != nil && view.IsOrdered() {
+		if view := table.View; clusterVersion < version.Ranges && view != nil && view.IsOrdered() {
 			return fmt.Errorf("view %s has `order_by`, which needs cluster version %d; "+
 				"first run `freshpath cluster finalize`", view.Name, version.Ranges)
 		}

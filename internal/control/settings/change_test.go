@@ -211,13 +211,12 @@ func TestReplacementFollowsSplit(t *testing.T) {
 	require.Equal(t, lowSlots.GetPart(1, 2), joined.Slots)
 }
 
-func TestSplitNeedsFinalizedUpgrade(t *testing.T) {
+func TestMigratedSplitNeedsNoFinalizedUpgrade(t *testing.T) {
 	change := Change{IsForced: true, ConfigText: new("paths: {all: {tables: [t, v], budget: 5s}}\n" +
 		"views: {v: {from: 't:<id>', split: first, key: 'v:<id>'}}")}
-	requireRefusal(t, change, false, "first run `freshpath cluster finalize`")
-	finalized := newDocument()
-	finalized.ClusterVersion = version.Partitions
-	_, err := change.applyTo(finalized, testVoters)
+	upgraded := newDocument()
+	require.Equal(t, version.Initial, upgraded.GetClusterVersion())
+	_, err := change.applyTo(upgraded, testVoters)
 	require.NoError(t, err)
 }
 

@@ -10,6 +10,10 @@ import (
 // The failed row of a key that is too long is stored under a stand-in key, which lacks a long prefix of the true one.
 // A page of such a prefix is therefore followed by a read of the stand-ins.
 
+var standInRefusal = lookup.Answer{
+	State: lookup.StateRefused, Code: lookup.CodeRowFailed, Reason: "the key of an input row is too long",
+}
+
 // findStandInPrefix returns nil unless page is answered, and a stand-in outside its range can belong to it.
 func (l *layout) findStandInPrefix(page *lookup.Item) []byte {
 	if page.State != lookup.StateAnswered || l.config.Postgres == nil {
@@ -42,6 +46,9 @@ func (p *pendingRead) checkStandIns() {
 		}
 		if answer := &nested.Items[0].Answer; answer.State != lookup.StateAnswered {
 			page.Answer = *answer
+		} else if rowCount, _, _ := lookup.Page(answer.Value).MeasureRows(); rowCount > 0 {
+			// A page of a view's inputs lists failed rows.
+			page.Answer = standInRefusal
 		}
 		nested.Arena.ReleaseValues()
 	}

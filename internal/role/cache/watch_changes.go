@@ -13,6 +13,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/stream/fanout"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 // maxUnmergedEvents is the backlog up to which each transaction gets its own watermark.
@@ -61,6 +62,9 @@ func (w *rowWatch) addChangedRows(
 			key = slices.Concat(input.target.key, key[input.length:])
 		}
 		switch row, kind := tablestatus.DecodeRow(tablestatus.Row{Value: event.Value}, route.holdsJSON); {
+		case route.isComputed && route.View.CanBaseRowsFail && event.Kind != change.KindDelete &&
+			bytes.IndexByte(event.Key, keyformat.StandInSeparator) >= 0:
+			return new(standInRefusal)
 		case route.isComputed || kind == tablestatus.KindUnresolved:
 			unresolved = append(unresolved, input.target.selectRow(key))
 		case kind == tablestatus.KindFailed:

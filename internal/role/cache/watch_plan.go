@@ -140,6 +140,9 @@ func resolveTarget(route *tableRoute, target rowwatch.Target) (_ watchTarget, st
 	case route.isComputed && target.IsPrefix:
 		if streamKeys, err = listInputPrefixes(route.View, target.Key); err == nil {
 			resolved.storedKey, err = streamKeys[0], route.CheckKeyStart(target.Key)
+			if standIn := route.View.FindFromStandInPrefix(resolved.storedKey); standIn != nil {
+				streamKeys = append(streamKeys, standIn)
+			}
 		}
 		return resolved, streamKeys, err
 	case route.isComputed:
