@@ -21,3 +21,18 @@ The manual asks for twice the rows and 1.25 GiB of log. A repeated feed in key o
 | --- | --- | --- |
 | 100 B, 6 M | 687, 637, 709 | 757, 704, 737 |
 | 1,000 B, 1.5 M | 242, 242, 320 | 125, 259, 242 |
+| 1,000 B, 5 M | 281, 307, 350 | 350, 340, 352 |
+
+In the last row, compactions rewrote each row 1.11 to 1.25 times before and 1.19 to 1.40 times after. Stores above 2 GB were not measured.
+`scripts/measure-load FRESHPATH 6000000 --sources 1`, which includes the more frequent garbage collections, committed 834, 486 and 623 thousand rows a second before, and 713, 676 and 673 after.
+Its restore took 11.7, 14.5 and 10.6 s before, and 12.6, 14.0 and 15.6 s after.
+
+## Result
+A replica with the default settings on a disk of the documented size, through six feeds in key order and then two or three in random order, one run each:
+
+| rows | disk | peak |
+| --- | --- | --- |
+| 421 MiB | 2,155 MiB | 1,800 MiB |
+| 879 MiB | 3,070 MiB | 2,582 MiB |
+
+Another file then took the free space and stayed. In the second run the replica reopened its store unaided, and the member exited and served again at its next start.
