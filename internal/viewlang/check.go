@@ -86,7 +86,7 @@ func (c *checker) checkDefinition(inputs map[string]*Schema) *Schema {
 		input := cmp.Or(inputs[d.getTable(i)], uncheckedSchema)
 		if i == 0 {
 			c.bindPattern(input)
-			output.hasCanonicalKey = input.hasCanonicalKey
+			output.hasCanonicalKey, d.ReadsLongKeyParts = input.hasCanonicalKey, d.from.dividesParts()
 		} else {
 			c.checkJoin(&d.Joins[i-1], input)
 		}

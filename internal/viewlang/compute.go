@@ -34,7 +34,7 @@ func (d *Definition) renderJoinedKey(buffer, outputKey []byte, key *keyTemplate)
 	e := d.AcquireEvaluator()
 	defer d.ReleaseEvaluator(e)
 	e.fromKey, _ = d.OutputMapping.AppendFromKey(e.fromKey[:0], outputKey)
-	if d.refusal != nil || !e.MatchKey(e.fromKey) {
+	if !e.MatchKey(e.fromKey) || e.matchFailure != nil {
 		return buffer, false
 	}
 	result, _, err := key.render(buffer, e)

@@ -23,6 +23,8 @@ type Evaluator struct {
 
 	definition *Definition
 	parts      []string
+	// matchFailure is the result of findMatchFailure for the last key of MatchKey. parts is valid only without it.
+	matchFailure error
 	// partEnds holds the offset at which each part of the last rendered key ends. boundaries holds the index and the
 	// offset of those that keyLayout.splitKey does not find.
 	partEnds   []int
@@ -124,7 +126,7 @@ func (e *Evaluator) MatchKey(key []byte) (isMatch bool) {
 	if !e.areRowsImmutable {
 		e.generation++
 	}
-	if e.definition.refusal != nil {
+	if e.matchFailure = e.definition.findMatchFailure(key); e.matchFailure != nil {
 		return string(keyspace.GetTable(key)) == e.definition.FromTable
 	}
 	e.parts, isMatch = e.definition.from.matchKey(e.parts[:0], aliasString(key))
@@ -135,7 +137,7 @@ func (e *Evaluator) MatchKey(key []byte) (isMatch bool) {
 // PredictOutputKey returns the output key of the last key that MatchKey accepted, if that does not
 // depend on any row. The result is valid until the next call of any method.
 func (e *Evaluator) PredictOutputKey() (outputKey []byte, isKnown bool) {
-	if e.definition.refusal != nil || !e.definition.key.usesOnlyKeyParts() {
+	if e.matchFailure != nil || !e.definition.key.usesOnlyKeyParts() {
 		return nil, false
 	}
 	err := e.renderOutputKey()
@@ -144,7 +146,7 @@ func (e *Evaluator) PredictOutputKey() (outputKey []byte, isKnown bool) {
 
 // PredictOutputKeyOfRow is PredictOutputKey for a key that can also depend on row, which is the `from` row.
 func (e *Evaluator) PredictOutputKeyOfRow(row Input) (outputKey []byte, isKnown bool) {
-	if e.definition.refusal != nil || e.definition.key.readsJoinedRows() {
+	if e.matchFailure != nil || e.definition.key.readsJoinedRows() {
 		return nil, false
 	}
 	defer clear(e.rows)
@@ -181,9 +183,9 @@ func (e *Evaluator) Evaluate(buffer, key []byte, row Input, findJoinedRow func(j
 func (e *Evaluator) EvaluateMatch(
 	buffer, key []byte, row Input, findJoinedRow func(joinIndex int, key []byte) Input,
 ) ([]byte, *RowError) {
-	if d := e.definition; d.refusal != nil {
-		buffer = appendFailedContribution(buffer, ExtentPrefix, []byte(d.Name+":"), d.EncodeFailure(key, d.refusal))
-		return buffer, newRowError(ReasonExpression, d.refusal)
+	if d := e.definition; e.matchFailure != nil {
+		buffer = appendFailedContribution(buffer, ExtentPrefix, []byte(d.Name+":"), d.EncodeFailure(key, e.matchFailure))
+		return buffer, newRowError(ReasonExpression, e.matchFailure)
 	}
 	defer clear(e.rows)
 	e.machine.stepCount = 0

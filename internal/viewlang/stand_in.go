@@ -1,6 +1,10 @@
 package viewlang
 
-import "github.com/betterfield/freshpath/internal/viewlang/keyformat"
+import (
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
+)
 
 // cutPartError reports a key part of which the stand-in of a long key has only keptText.
 type cutPartError struct{ keptText string }
@@ -17,6 +21,22 @@ func (e *Evaluator) readKeyPart(index int) (string, error) {
 		}
 	}
 	return e.parts[index], nil
+}
+
+// dividesParts reports whether a placeholder of p can end within a part, and so within the text that a stand-in lacks.
+func (p *keyPattern) dividesParts() bool {
+	return p.layout == nil || slices.ContainsFunc(p.segments, func(s segment) bool { return s.pieces != nil })
+}
+
+// findMatchFailure returns an error if it is unknown whether and how the row at key matches the `from` pattern.
+func (d *Definition) findMatchFailure(key []byte) error {
+	if d.refusal != nil || !d.RejectsCutKeyParts || !d.from.dividesParts() {
+		return d.refusal
+	}
+	if _, isCut := keyformat.CutStandInSuffix(aliasString(key)); isCut {
+		return cutPartError{}
+	}
+	return nil
 }
 
 // canBeCut reports whether a key part of type t can be long enough for a stand-in to cut it.

@@ -7,6 +7,6 @@
   A view with the key of its input keeps the stand-in, so the views above it do the same. A watch of a computed view's prefix also follows the stand-ins of its `from` table, and its page of inputs is refused while one exists.
   A sharded builder refuses a hash tag that a stand-in would cut, because that stand-in goes to another shard.
 - **Rejected:** deriving the scope from stored contributions without a new fingerprint. A view that 681ca51c left on disk would retract a scope that it never counted.
-- **Still open,** from reading the code: a `from` pattern that divides a column at a separator within its cut text does not match the stand-in.
+- **Patterns** that divide a column can have their separator in the cut text, so a stand-in fails every row of such a view.
 - **Tests:** `TestStandInFailsTheGroupsOfItsTrueKey`, `TestOnlyAShardedBuilderCanLackAStandIn`, `TestLongPrefixIsRefusedOnlyWhileItHasARowWhoseKeyIsTooLong`.
 - **Cost:** the change of rows needs cluster version 5. On PostgreSQL, `cluster finalize` rebuilds each view that uses a text part of its input's key, beside the present one.

@@ -13,7 +13,7 @@ import (
 
 func TestStandInFailsTheGroupsOfItsTrueKey(t *testing.T) {
 	previous := parseWithColumns(t, map[string]string{"owner": "integer", "directory": "text", "name": "text"}, `
-paths: {all: {tables: [file, copy, grouped, above, measured, filtered, owned], budget: 2s, policy: refuse}}
+paths: {all: {tables: [file, copy, grouped, above, measured, filtered, owned, divided], budget: 2s, policy: refuse}}
 postgres: {tables: [{from: files, key: "file:{owner}:directory:name"}]}
 views:
   copy: {from: "file:{<o>}:<d>:<n>", key: "copy:{<o>}:<d>:<n>", select: row.owner}
@@ -21,6 +21,7 @@ views:
   above: {from: "copy:{<o>}:<d>:<n>", key: "above:{<o>}:<d>", aggregate: {n: count()}}
   measured: {from: "file:{<o>}:<d>:<n>", key: "measured:{<o>}:<len(d)>", aggregate: {n: count()}}
   filtered: {from: "file:{<o>}:<d>:<n>", where: len(d) == 1500, key: "filtered:{<o>}", aggregate: {n: count()}}
+  divided: {from: "file:{<o>}:<stem>.<extension>:<n>", key: "divided:{<o>}:<extension>", aggregate: {n: count()}}
   owned: {from: "file:{<o>}:<d>:<n>", key: "owned:{<o>}", aggregate: {n: count()}}
 `)
 	current := previous.Recompile(config.Typing{Tables: previous.Typing.Tables, HasCanonicalText: true})
@@ -43,4 +44,11 @@ views:
 		h.writeRows(t, 3, standIn, "")
 		require.Contains(t, h.readRow(key), `{"n":`)
 	}
+
+	// The cut text can hold the separator.
+	h := newHarness(current.FindTable([]byte("divided")).View, keyspace.AllSlots)
+	h.writeRows(t, 2, "file:{1}:a.txt:a", `{"owner":1}`, standIn, baseFailure)
+	h.requireFailure(t, "divided:{1}:txt", "row")
+	h.writeRows(t, 3, standIn, "")
+	require.Equal(t, `{"n":1}`, h.readRow("divided:{1}:txt"))
 }
