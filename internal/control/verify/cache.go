@@ -145,12 +145,23 @@ func (c *cacheNode) readKeys(ctx context.Context, keys []string) ([]answer, erro
 type page struct {
 	answer
 	NextCursor string `json:"next_cursor"`
+	// afterKey is that of its pageRequest.
+	afterKey string
 }
 
-func (c *cacheNode) readPage(ctx context.Context, prefix string, isReverse bool) (result page, err error) {
-	query := url.Values{"limit": {strconv.Itoa(pageRowCount)}, "reverse": {strconv.FormatBool(isReverse)}}
-	result.measuredAfter = c.clock.Now()
-	target := "/v1/ranges/" + url.PathEscape(prefix) + "?" + query.Encode()
+// pageRequest selects a page. cursor and afterKey, which is the last key of the previous page, are empty for the first.
+type pageRequest struct {
+	prefix, cursor, afterKey string
+	isReverse                bool
+}
+
+func (c *cacheNode) readPage(ctx context.Context, request pageRequest) (result page, err error) {
+	query := url.Values{"limit": {strconv.Itoa(pageRowCount)}, "reverse": {strconv.FormatBool(request.isReverse)}}
+	if request.cursor != "" {
+		query.Set("cursor", request.cursor)
+	}
+	result.measuredAfter, result.afterKey = c.clock.Now(), request.afterKey
+	target := "/v1/ranges/" + url.PathEscape(request.prefix) + "?" + query.Encode()
 	result.byteCount, err = c.fetchJSON(ctx, http.MethodGet, target, nil, &result)
 	for i := range result.Rows {
 		result.Rows[i].Found = true

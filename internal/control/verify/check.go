@@ -58,18 +58,20 @@ func (s *sample) checkRow(actual *answeredRow, asOf freshness.CommitIndex) *Viol
 	return violation
 }
 
-// checkPageKeys requires that the rows of p are in order, and all of the range of prefix up to the last of them.
+// checkPageKeys requires that the rows of p are in order, and all of the range of prefix from p.afterKey up to the
+// last of them.
 func (s *sample) checkPageKeys(p *page, prefix string, isReverse bool) *Violation {
 	isBefore := func(a, b string) bool { return a != b && a < b != isReverse }
 	isInPage := map[string]bool{}
+	isInEarlierPage := func(key string) bool { return p.afterKey != "" && !isBefore(p.afterKey, key) }
 	for i, row := range p.Rows {
-		if isInPage[row.Key] = true; i > 0 && !isBefore(p.Rows[i-1].Key, row.Key) {
+		if isInPage[row.Key] = true; isInEarlierPage(row.Key) || i > 0 && !isBefore(p.Rows[i-1].Key, row.Key) {
 			return &Violation{Kind: KindPage, Key: row.Key, Detail: "the row is out of order in its page"}
 		}
 	}
 	for _, key := range s.listRangeKeys(prefix) {
 		isAfterPage := p.NextCursor != "" && (len(p.Rows) == 0 || isBefore(p.Rows[len(p.Rows)-1].Key, key))
-		if !isInPage[key] && !isAfterPage && s.findVersion(key, p.AsOf).isFound {
+		if !isInPage[key] && !isInEarlierPage(key) && !isAfterPage && s.findVersion(key, p.AsOf).isFound {
 			return &Violation{Kind: KindPage, Key: key,
 				Detail: fmt.Sprintf("a page of prefix=%q omits the row", prefix)}
 		}

@@ -80,6 +80,7 @@ func listHeldKeys(cache *cacheNode, rows []*rowHistory) (keys []string) {
 func (a *audit) readSample(ctx context.Context, s *sample) {
 	reads := cacheReads{isBusy: make([]atomic.Bool, len(a.caches))}
 	defer reads.Wait()
+	scans := make([]rangeScan, len(a.caches))
 	hasPages := s.table.View == nil && a.document.GetClusterVersion() >= version.Ranges
 	for tokenCount := 0; a.waitForTokens(ctx, tokenCount) && watch.Sleep(ctx, readInterval); {
 		rows := s.sampleRows(batchRowCount, a.clock.Now(), s.table.Path.Limits.Budget)
@@ -93,7 +94,7 @@ func (a *audit) readSample(ctx context.Context, s *sample) {
 			keys := listHeldKeys(cache, rows)
 			read, rowCount := func() { a.auditKeys(ctx, s, cache, keys) }, len(keys)
 			if isPage {
-				read = func() { a.auditPage(ctx, s, cache, pageRow.prefix) }
+				read = func() { a.auditPage(ctx, s, cache, &scans[i], pageRow.prefix) }
 				rowCount = len(listHeldKeys(cache, []*rowHistory{pageRow})) * pageRowCount
 			}
 			if rowCount > 0 && reads.startRead(i, read) {
@@ -113,18 +114,40 @@ func (a *audit) auditKeys(ctx context.Context, s *sample, cache *cacheNode, keys
 	}
 }
 
-func (a *audit) auditPage(ctx context.Context, s *sample, cache *cacheNode, prefix string) {
+// rangeScan follows the cursors of one range on one cache, so that the rows between its first and its last page are
+// checked too. Every other page is a first one, so that a long range does not displace the others.
+type rangeScan struct {
+	// next has no cursor between two scans.
+	next      pageRequest
+	pageCount int
+}
+
+// readPage reads the next page of the scan, or the first one of prefix.
+func (r *rangeScan) readPage(ctx context.Context, cache *cacheNode, prefix string) (page, pageRequest, error) {
+	request := pageRequest{prefix: prefix, isReverse: rand.IntN(2) == 0}
+	if r.pageCount++; r.next.cursor != "" && r.pageCount%2 == 0 {
+		request, r.next = r.next, pageRequest{}
+	}
+	result, err := cache.readPage(ctx, request)
+	if err == nil && r.next.cursor == "" && len(result.Rows) > 0 {
+		r.next = request
+		r.next.cursor, r.next.afterKey = result.NextCursor, result.Rows[len(result.Rows)-1].Key
+	}
+	return result, request, err
+}
+
+func (a *audit) auditPage(ctx context.Context, s *sample, cache *cacheNode, scan *rangeScan, prefix string) {
 	var result page
-	isReverse := rand.IntN(2) == 0
+	var request pageRequest
 	if a.callCache(ctx, s.table, cache, 1, func() (err error) {
-		result, err = cache.readPage(ctx, prefix, isReverse)
+		result, request, err = scan.readPage(ctx, cache, prefix)
 		return err
 	}) {
 		a.auditAnswers(ctx, s, cache, []answer{result.answer}, func(isDecidable bool) *Violation {
 			if !isDecidable {
 				return nil
 			}
-			return s.checkPageKeys(&result, prefix, isReverse)
+			return s.checkPageKeys(&result, request.prefix, request.isReverse)
 		})
 	}
 }
