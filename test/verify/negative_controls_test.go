@@ -76,6 +76,8 @@ func restoreOldDisk(f *fixture) {
 	// Nodes that have the lost commits would stop the members that lack them.
 	applyAction(localcluster.ActionKill, "replica,view,cache")
 	applyAction(localcluster.ActionRestart, members[1].Name+","+members[2].Name)
+	// `verify` exits with 4 once a cache has not replied for 10 s.
+	f.injectFault(localcluster.Action{Kind: localcluster.ActionRestart, Nodes: "cache", Wipe: true})
 }
 
 // TestNegativeControls requires that `verify` finds each defect that gives a stale or a wrong answer, and accepts the
@@ -131,7 +133,7 @@ func (c controlCase) run(t *testing.T, executable string, control negativecontro
 		report, exitCode := waitForReport()
 		if control == "" {
 			require.Empty(t, report.Violations)
-			require.Zero(t, exitCode)
+			require.Zero(t, exitCode, "%+v", report.Caches)
 			return
 		}
 		isExpected := func(violation verify.Violation) bool { return slices.Contains(c.kinds, violation.Kind) }
