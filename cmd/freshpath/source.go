@@ -90,10 +90,9 @@ type sourceResumeCommand struct {
 
 func (c *sourceResumeCommand) Run(ctx context.Context) error {
 	return c.callSource(ctx, func(ctx context.Context, nodes []topology.Node) error {
-		resumedNames, err := node.ResumeSource(ctx, nodes)
-		for _, name := range resumedNames {
-			fmt.Printf("%s: resumes on its data directory\n", name)
-		}
+		err := node.ResumeSource(ctx, nodes, func(status node.Status) {
+			fmt.Printf("%s: resumes on its data directory, which has applied commit_index=%d\n", status.Name, status.AppliedIndex)
+		})
 		if err == nil && c.Standalone {
 			if err = node.MakeSourceStandalone(ctx, nodes); err == nil {
 				fmt.Println("the source is standalone")

@@ -72,7 +72,7 @@ func TestOperatorInitializesAndResumesSecuredSource(t *testing.T) {
 	c.requireFailure("source init --standalone", "is_standalone=false")
 
 	c.rebootSoleMember()
-	require.Contains(t, c.requireSuccess("source resume"), soleMemberName+": resumes")
+	require.Regexp(t, soleMemberName+`: resumes .* commit_index=[1-9]`, c.requireSuccess("source resume"))
 	require.NotContains(t, c.requireSuccess("source resume --standalone"), "resumes")
 	c.rebootSoleMember()
 	c.waitForSuccess("set price:b 1")

@@ -88,25 +88,21 @@ func NewEmptiedSourceError(name, clusterID string) error {
 		"data directories, or empty those of all nodes for a new cluster", name, clusterID)
 }
 
-// ResumeSource confirms the data directory of each source member among nodes that waits for that, and returns their
-// names once the source serves.
-func ResumeSource(ctx context.Context, nodes []topology.Node) (resumedNames []string, err error) {
-	err = pollMembers(ctx, nodes, func(addresses []string, statuses []Status) (bool, error) {
+// ResumeSource confirms the data directory of each source member among nodes that waits for that, and returns once the
+// source serves. It passes the status of such a member to beforeResume.
+func ResumeSource(ctx context.Context, nodes []topology.Node, beforeResume func(Status)) error {
+	return pollMembers(ctx, nodes, func(addresses []string, statuses []Status) (bool, error) {
 		for i, status := range statuses {
 			switch state := status.GetRecoveryState(); {
 			case state.AcceptsResume():
-				err := ResumeMember(ctx, addresses[i])
-				if err == nil {
-					resumedNames = append(resumedNames, status.Name)
-				}
-				return false, ignoreChangedState(err)
+				beforeResume(status)
+				return false, ignoreChangedState(ResumeMember(ctx, addresses[i]))
 			case state == recovery.AwaitsInit || state.AwaitsAcceptance():
 				return false, fmt.Errorf("%s waits for %s", status.Name, status.DescribeWait())
 			}
 		}
 		return isServing(statuses), nil
 	})
-	return resumedNames, err
 }
 
 // MakeSourceStandalone returns once the leader among nodes has applied that the source takes no further member.

@@ -58,7 +58,7 @@ func startOperator(t testing.TB, options *localcluster.Options) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
 		_ = node.InitializeSource(ctx, placement.Nodes, node.InitRequest{})
-		_, _ = node.ResumeSource(ctx, placement.Nodes)
+		_ = node.ResumeSource(ctx, placement.Nodes, func(node.Status) {})
 	}()
 	return cancel
 }
