@@ -29,6 +29,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
+	"github.com/betterfield/freshpath/internal/store/hostmemory"
 	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
 
@@ -204,6 +205,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.launcher, err = newLauncher(c.options.Executable, len(nodes), c.options.Logger); err != nil {
 		return err
 	}
+	c.launcher.memoryShares = divideMemory(hostmemory.GetLimit(), nodes)
 	c.launcher.environment = append(c.launcher.environment, c.options.NodeEnvironment...)
 	if c.options.Host == nil {
 		err = c.startUntilReady(ctx)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/store/hostmemory"
 )
 
 const (
@@ -42,9 +43,11 @@ const (
 // launcher starts children that end with this process. Each reads a pipe that closes when this
 // process dies, and on Linux the kernel kills them as well, which also reaches a paused one.
 type launcher struct {
-	executable             string
-	environment            []string
-	nodeCount, coreCount   int
+	executable           string
+	environment          []string
+	nodeCount, coreCount int
+	// memoryShares is the result of divideMemory.
+	memoryShares           map[topology.Role]int64
 	logger                 *slog.Logger
 	pipeReader, pipeWriter *os.File
 	// calls run on one thread, because the kernel ties a child to the thread that started it.
@@ -92,6 +95,18 @@ func (l *launcher) computeThreadCount(node topology.Node) int {
 	return min(l.coreCount, threadCount)
 }
 
+// divideMemory returns the bytes for a node of each role that sizes itself by its host. The builders share half of
+// hostBytes, and the caches the rest.
+func divideMemory(hostBytes int64, nodes []topology.Node) map[topology.Role]int64 {
+	nodeCounts := map[topology.Role]int64{}
+	for _, node := range nodes {
+		nodeCounts[node.Role]++
+	}
+	builderBytes := hostBytes / 2 / max(1, nodeCounts[topology.RoleView])
+	cacheBytes := (hostBytes - builderBytes*nodeCounts[topology.RoleView]) / max(1, nodeCounts[topology.RoleCache])
+	return map[topology.Role]int64{topology.RoleView: builderBytes, topology.RoleCache: cacheBytes}
+}
+
 // process is one run of a node.
 type process struct {
 	command *exec.Cmd
@@ -116,7 +131,10 @@ func (l *launcher) startProcess(node topology.Node, arguments []string, logFile 
 		return nil, err
 	}
 	command := exec.Command(l.executable, append(arguments, "--exit-with-stdin")...)
-	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", l.computeThreadCount(node))}, l.environment...)
+	command.Env = append([]string{
+		fmt.Sprintf("GOMAXPROCS=%d", l.computeThreadCount(node)),
+		fmt.Sprintf("%s=%d", hostmemory.ShareVariable, l.memoryShares[node.Role]),
+	}, l.environment...)
 	command.SysProcAttr = newProcessAttributes()
 	command.Stdin, command.Stdout, command.Stderr = l.pipeReader, output, output
 	started := make(chan error)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/store/hostmemory"
 )
 
 func TestOtherUsersCannotReadLogs(t *testing.T) {
@@ -34,5 +35,22 @@ func TestBuilderKeepsSeveralThreads(t *testing.T) {
 		l := &launcher{coreCount: coreCount, nodeCount: 6}
 		require.Equal(t, expected, l.computeThreadCount(builder))
 		require.Equal(t, 1, l.computeThreadCount(cache))
+	}
+}
+
+func TestNodesOfOneHostShareItsMemory(t *testing.T) {
+	builder, cache := topology.Node{Role: topology.RoleView}, topology.Node{Role: topology.RoleCache}
+	require.EqualValues(t, 600, divideMemory(1200, []topology.Node{cache, cache})[cache.Role])
+	l, err := newLauncher("sh", 5, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer l.close()
+	l.memoryShares = divideMemory(1200, []topology.Node{builder, builder, cache, cache, cache})
+	for expected, node := range map[string]topology.Node{"300\n": builder, "200\n": cache} {
+		started, err := l.startProcess(node, []string{"-c", "echo $" + hostmemory.ShareVariable}, filepath.Join(t.TempDir(), "log"))
+		require.NoError(t, err)
+		<-started.exited
+		output, err := os.ReadFile(started.logFile)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(output))
 	}
 }

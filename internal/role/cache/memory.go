@@ -36,7 +36,8 @@ type store struct {
 	*rowcache.Store
 	maxWindowBytes int
 	hostBytes      int64
-	spareBytes     atomic.Int64
+	// shareBytes is the part of hostBytes for this cache, and spareBytes what its entries leave of that.
+	shareBytes, spareBytes atomic.Int64
 	// targetBytes is the size of the latest resize. resizeMutex precedes the store's lock.
 	targetBytes atomic.Int64
 	resizeMutex sync.Mutex
@@ -79,7 +80,9 @@ func (s *store) divideMemory(env *environment.Environment, maxBytes int64) int64
 	if entryBytes < maxBytes {
 		env.Logger.Warn("cache.max_memory leaves too little of the host, so less is used", "max_memory", maxBytes, "host_bytes", hostBytes, "used_bytes", entryBytes)
 	}
-	spareBytes := hostBytes - entryBytes
+	shareBytes := min(hostBytes, max(hostmemory.GetShare(), entryBytes+minSpareBytes))
+	spareBytes := shareBytes - entryBytes
+	s.shareBytes.Store(shareBytes)
 	s.spareBytes.Store(spareBytes)
 	env.ReplyMemory.LimitReplies(int(min(memory.MaxReplyBytes, max(minReplyBytes, spareBytes/replyDivisor))))
 	env.InputMemory.SetMaxBytes(int(min(memory.MaxInputBytes, max(minInputBytes, spareBytes/inputDivisor))))
@@ -90,7 +93,7 @@ func (s *store) divideMemory(env *environment.Environment, maxBytes int64) int64
 // least an equal part. The caller holds the store's lock.
 func (d *dataset) ComputeWindowLimit() int {
 	// A window can shrink at once, so it may use the memory of entries that do not exist yet.
-	spareBytes := int(d.store.hostBytes - d.store.GetStatistics().ResidentBytes)
+	spareBytes := int(d.store.shareBytes.Load() - d.store.GetStatistics().ResidentBytes)
 	if d.view == nil {
 		return min(d.store.maxWindowBytes, spareBytes/baseWindowDivisor)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
+	"github.com/betterfield/freshpath/internal/store/hostmemory"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
@@ -213,4 +214,13 @@ func TestCacheFitsIntoSmallHost(t *testing.T) {
 	request := memory.InputReservation{Budget: &env.InputMemory}
 	require.True(t, request.TryResize(minInputBytes))
 	require.False(t, request.TryResize(minInputBytes+1))
+}
+
+func TestShareOfHostBoundsOnlySpareMemory(t *testing.T) {
+	t.Setenv(hostmemory.ShareVariable, "1000000")
+	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("cache", topology.RoleCache)}}
+	env, s := testenv.New(t, simnet.New(), placement, "cache", parseConfig(t, "")), &store{hostBytes: 64 << 30}
+	require.EqualValues(t, 8<<30, s.divideMemory(env, 8<<30))
+	require.EqualValues(t, minSpareBytes, s.spareBytes.Load())
+	require.Equal(t, minReplyBytes, env.ReplyMemory.GetMaxBytes())
 }

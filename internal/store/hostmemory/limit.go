@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"strconv"
 	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -20,6 +21,18 @@ var GetLimit = sync.OnceValue(func() int64 {
 	}
 	return int64(availableBytes)
 })
+
+// ShareVariable is the environment variable in which a supervisor of several nodes passes each its bytes of the host.
+const ShareVariable = "FRESHPATH_MEMORY_SHARE_BYTES"
+
+// GetShare returns the value of ShareVariable, or math.MaxInt64 without one. It bounds what a node derives from
+// GetLimit, and never a size that the configuration states.
+func GetShare() int64 {
+	if shareBytes, err := strconv.ParseInt(os.Getenv(ShareVariable), 10, 64); err == nil && shareBytes > 0 {
+		return shareBytes
+	}
+	return math.MaxInt64
+}
 
 // ReadAnonymousBytes returns the resident memory of the process that no file backs, or zero if that is unknown.
 func ReadAnonymousBytes() int64 {
