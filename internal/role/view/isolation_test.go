@@ -19,7 +19,11 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/role/view/viewtest"
+	"github.com/betterfield/freshpath/internal/store/hostmemory"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
@@ -232,6 +236,15 @@ func TestMemoryLimitLeavesAnEighthOfSmallHost(t *testing.T) {
 		env.HostBytes = 64 << 20
 		require.EqualValues(t, 56<<20, (&Builder{env: env}).getMemoryLimit())
 	})
+}
+
+func TestShareOfHostBoundsOnlyDefaultMemoryLimit(t *testing.T) {
+	t.Setenv(hostmemory.ShareVariable, "1000000")
+	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("a", topology.RoleView)}}
+	for text, expected := range map[string]int64{"": 1_000_000, "builder: {max_memory: 12MiB}\n": 12 << 20} {
+		env := testenv.New(t, simnet.New(), placement, "a", viewtest.ParseConfig(t, fanOutYAML+text))
+		require.Equal(t, expected, (&Builder{env: env}).getMemoryLimit())
+	}
 }
 
 func TestCostlyRowsAreNotEvaluatedInline(t *testing.T) {

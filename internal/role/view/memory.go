@@ -45,7 +45,8 @@ const minRecentBytes = 4 << 20
 // transactions and garbage.
 func (b *Builder) getMemoryLimit() int64 {
 	hostBytes := cmp.Or(b.env.HostBytes, hostmemory.GetLimit())
-	return min(cmp.Or(b.env.Config.Load().Builder.MaxMemory, hostBytes/2), hostBytes-hostBytes/8)
+	defaultBytes := min(hostBytes/2, hostmemory.GetShare())
+	return min(cmp.Or(b.env.Config.Load().Builder.MaxMemory, defaultBytes), hostBytes-hostBytes/8)
 }
 
 // computeFreeBytes returns what the views' rows leave of the limit.
