@@ -82,7 +82,8 @@ func TestCheckRefusesOrderThatDiffersFromSQL(t *testing.T) {
 	server.Execute(`CREATE COLLATION libc (provider = libc, locale = 'C');
 		CREATE COLLATION tailored (provider = icu, locale = 'en', rules = '&b < a');
 		CREATE TABLE words (id int PRIMARY KEY, icu text COLLATE "en-x-icu", libc text COLLATE libc,
-			tailored text COLLATE tailored);
+			tailored text COLLATE tailored, swedish text COLLATE "sv-SE-x-icu", latvian text COLLATE "lv-x-icu",
+			root text COLLATE "unicode");
 		UPDATE pg_collation SET collcollate = 'en_US.UTF-8' WHERE collname = 'libc'`)
 	d := loadDatabase(t, server, map[string]string{"word": formatMapping("words", "word:<id>")})
 	const ownRules, otherLetters = `such as "en-x-icu"`, "ICU orders some letters"
@@ -95,6 +96,14 @@ func TestCheckRefusesOrderThatDiffersFromSQL(t *testing.T) {
 		"collate: en, aggregate: {first: min(row.libc)}":     ownRules,
 		"collate: en, where: row.libc < 'm'":                 ownRules,
 		"collate: en, select: 'max([row.libc, row.libc])'":   ownRules,
+	}
+	for fields, expected := range map[string]string{
+		"row.swedish, collate: sv": "", "string(row.swedish), collate: en": "", "row.root, collate: en-US": "",
+		"row.icu, collate: de": "", "row.icu, collate: fr": "", "row.swedish, collate: en": "another language",
+		"row.latvian, collate: en": "another language", "row.icu, collate: cs": "another language",
+		"row.icu, collate: en-u-kn": "another language", "row.icu, collate: fr-CA": "another language",
+	} {
+		expectedProblems["top: {limit: 1, by: "+fields+"}"] = expected
 	}
 	for _, tag := range append(slices.Collect(maps.Keys(knownInversions)), "ar", "ja") {
 		expectedProblems["top: {limit: 1, by: row.icu, collate: "+tag+"}"] = otherLetters

@@ -108,7 +108,7 @@ func (v *ViewCheck) listDifferingOrders(view *config.View) []viewlang.ColumnOrde
 		if order.Language == "" {
 			return !v.hasCollation(func(c *collation) bool { return c.HasOtherByteOrder })
 		}
-		return !order.DiffersFromICU && !v.hasOwnRules(order.Collation)
+		return !order.DiffersFromICU && !v.hasOwnRules(order.Collation) && !v.hasOtherLanguage(order)
 	})
 }
 
@@ -121,6 +121,8 @@ func (v *ViewCheck) describeOrder(order viewlang.ColumnOrder) string {
 	if v.hasOwnRules(order.Collation) {
 		repair = fmt.Sprintf("give the column an ICU collation without rules, such as \"%s-x-icu\"; or ", order.Language)
 		cause = "that is a collation of the C library, or has rules of its own"
+	} else if !order.DiffersFromICU {
+		repair, cause = "write the language of that collation; or ", "that has the rules of another language"
 	}
 	return order.Field.LocateError(fmt.Errorf(
 		"the language %s differs from the order of SQL for the collation %q, because %s; %s"+
@@ -131,6 +133,13 @@ func (v *ViewCheck) describeOrder(order viewlang.ColumnOrder) string {
 // hasOwnRules reports whether a mapped table has a collation called name that is not one of ICU's languages.
 func (v *ViewCheck) hasOwnRules(name string) bool {
 	return v.hasCollation(func(c *collation) bool { return c.Name == name && (c.Provider == "c" || c.HasRules) })
+}
+
+// hasOtherLanguage reports whether the column of order has an ICU locale that orders otherwise than its language.
+func (v *ViewCheck) hasOtherLanguage(order viewlang.ColumnOrder) bool {
+	return v.hasCollation(func(c *collation) bool {
+		return c.Name == order.Collation && c.Provider == "i" && !order.MatchesLocale(c.Locale)
+	})
 }
 
 func (v *ViewCheck) hasCollation(isSelected func(*collation) bool) bool {
