@@ -63,7 +63,7 @@ is closed but has undelivered replies, or else the oldest that has not authentic
 | 256 | 128 | 75 | 30 | 15 | 90 |
 | 1,024 | 512 | 300 | 120 | 61 | 361 |
 | 20,000 | 2,274 | 10,426 | 4,170 | 2,087 | 12,513 |
-| 131,072 | 8,192 | 50,000 | 28,912 | 30,000 | 30,000 |
+| 131,072 | 8,192 | 50,000 | 30,000 | 30,000 | 30,000 |
 
 ## Large requests
 

@@ -36,7 +36,8 @@ func computeBudget(descriptorCount int, servesClients bool) Budget {
 	// Half of a small limit is reserved, and less of a large one.
 	reservedCount := min(descriptorCount/2, 1024+descriptorCount/16, maxReservedDescriptors)
 	connectionCount := (descriptorCount - reservedCount) * refusalDivisor / (refusalDivisor + 1)
-	budget := Budget{TableFiles: reservedCount / 2, HTTPConnections: min(connectionCount/4, maxHTTPConnections)}
+	httpCount := max(connectionCount/4, connectionCount-maxClientConnections-maxNodeConnections)
+	budget := Budget{TableFiles: reservedCount / 2, HTTPConnections: min(httpCount, maxHTTPConnections)}
 	if servesClients {
 		budget.ClientConnections = min(connectionCount*5/8, maxClientConnections)
 	}

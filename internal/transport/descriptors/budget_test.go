@@ -30,6 +30,12 @@ func TestSharesFitTheLimit(t *testing.T) {
 	})
 }
 
+func TestDocumentedLimitGivesEveryPortItsMaximum(t *testing.T) {
+	b := computeBudget(131_072, true)
+	require.Equal(t, []int{maxClientConnections, maxHTTPConnections, maxNodeConnections},
+		[]int{b.ClientConnections, b.HTTPConnections, b.NodeConnections})
+}
+
 func TestLimitBoundsOpenSocketsAndKeepsAuthenticatedOnes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const maxCount = 3
