@@ -33,7 +33,7 @@ type Options struct {
 	// HedgeDelay, plus a cache's recent latency, is how long it may hold a read before that goes to
 	// another one too. The default is 20 ms.
 	HedgeDelay time.Duration
-	// SendImmediately keeps a busy client from delaying requests, by about 1 ms, so that they share packets. That
+	// SendImmediately keeps a busy client from delaying requests, by up to 8 ms, so that they share packets. That
 	// cuts the median latency of its reads to a quarter. It is off by default because the caches and the client then
 	// need up to twice the processor time. Turn it on if they have that to spare (journal/adaptive-batching.md).
 	SendImmediately bool

@@ -4,6 +4,6 @@
 // and fails over to other caches and regions. A Session orders one user's reads and writes.
 //
 // The client trusts no delay: it counts the whole round trip as age, and checks the age again just
-// before it returns. A Result that is not Degraded reflects every write acknowledged more than its
-// path's budget before the call returned.
+// before it returns, at Result.MeasuredAt. A Result that is not Degraded reflects every write acknowledged
+// more than its path's budget before then.
 package freshpath
