@@ -3,6 +3,7 @@ package stream
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // ApplyQueues holds the queues of a node's running Followers. The zero value is ready for use.
@@ -20,6 +21,16 @@ func (a *ApplyQueues) addQueue(queue *eventQueue) (remove func()) {
 		defer a.mutex.Unlock()
 		a.queues = slices.DeleteFunc(a.queues, func(other *eventQueue) bool { return other == queue })
 	}
+}
+
+// MeasureWait returns how long the oldest received change or watermark has waited to be applied.
+func (a *ApplyQueues) MeasureWait() (wait time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, queue := range a.queues {
+		wait = max(wait, queue.measureWait())
+	}
+	return wait
 }
 
 // isPrompt reports whether the node applies what it receives within maxRelayDelay, so that any lag is that of its

@@ -67,6 +67,9 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 			writeText(response, http.StatusServiceUnavailable, "not ready: this cache is stopping")
 		} else if status.IsReady && status.IsCutOff {
 			writeText(response, http.StatusServiceUnavailable, "not ready: this cache is stale, and others may not be")
+		} else if status.IsReady && status.Role == topology.RoleReplica && n.env.ApplyQueues.MeasureWait() > CurrentAge {
+			// Its age would fail every replica in a source outage.
+			writeText(response, http.StatusServiceUnavailable, "not ready: this replica has not applied what it has received")
 		} else if status.IsReady {
 			writeText(response, http.StatusOK, "ready")
 		} else if n.env.Guard != nil {
