@@ -7,7 +7,7 @@ Each was checked against the code by reading. The stronger promise wins where th
 
 | subject | outcome |
 | --- | --- |
-| A watch during a reload | **Open.** Keys age and degrade. A watch keeps its last state for its TTL, and is then refused. |
+| A watch during a reload | **Open,** with the script `outdated-table-refuses-watch`. Keys age and degrade. A watch keeps its last state for its TTL, and is then refused. |
 | Rolling back; old Go clients | Both exceptions were of the upgrade from cd0fa5f. The promises hold from 681ca51c on, as the page now says. |
 | Overwrites | The promise covers pauses within the cluster. A stock client's write that is delayed before it reaches the cache stays a [limit](limits-without-a-fix.md). |
 | Other tables | **Open,** with the script `bulk-insert-ages-other-tables`. PostgreSQL decodes one stream. |
@@ -47,8 +47,10 @@ Each was checked against the code by reading. The stronger promise wins where th
 | `import` removes the quotes of `"Organic"` | The file is valid RFC 4180, and a spreadsheet's export has the same bytes. `--quotes literal` keeps them. |
 | `--allow-stale` saves part of a transaction | No running node has the rest, and the command says so. |
 | The clock off Linux and macOS | No archive is built for those systems, and P2 names the assumption. The archives for arm64 have still never run. |
-| Views compare a `real` by its decimal text | The row has only that text, and the manual promises exact decimal arithmetic, not SQL's. It now states the difference. Binary values would change the rows of stored views. |
 
 `source resume` now prints each member's applied commit index before it confirms the directory. It cannot know whether a later one exists.
 
-A `bytea` that starts with the marker of a failed row stays refused, with an explicit error. Serving it needs an escape in stored values, and so a reload of such tables.
+## Left open, without an attempt
+
+- `real-compares-as-decimal`: a view compares a `real` by its decimal text, and SQL by its binary value. The manual promises exact decimal arithmetic, and now states the difference. Binary values would change the rows of stored views.
+- `marker-bytes-refuse-row`: a `bytea` that starts with the marker of a failed row is refused, with an explicit error. Serving it needs an escape in stored values.
