@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -13,6 +14,9 @@ import (
 // ErrQuotaExceeded reports temporary data beyond ComputeQuota.
 var ErrQuotaExceeded = errors.New("the snapshot needs more disk space than is available")
 
+// holeBytes is the unit in which a Spool frees the records that were read. Their reader needs the space to apply them.
+const holeBytes = 1 << 20
+
 // Spool is a queue of records in a temporary file. It holds the log that arrives while a snapshot loads.
 // One goroutine may append while another reads.
 type Spool struct {
@@ -20,6 +24,8 @@ type Spool struct {
 	path       string
 	file       vfs.File
 	byteCount  uint64
+	// freedBytes is the length of the hole at the start of the file.
+	freedBytes atomic.Uint64
 
 	mutex  sync.Mutex
 	unread []recordLocation
@@ -51,8 +57,9 @@ func CreateUnlinkedSpool(fileSystem vfs.FS, directory string) (*Spool, error) {
 // AppendRecord copies record. After an error it must not be called again, but earlier records can be read.
 func (s *Spool) AppendRecord(record []byte) error {
 	location := recordLocation{offset: s.byteCount, length: uint64(len(record)), checksum: xxh3.Hash(record)}
-	quota := ComputeQuota(s.fileSystem, s.fileSystem.PathDir(s.path), s.byteCount)
-	if s.byteCount += location.length; s.byteCount > quota {
+	usedBytes := s.byteCount - s.freedBytes.Load()
+	quota := ComputeQuota(s.fileSystem, s.fileSystem.PathDir(s.path), usedBytes)
+	if s.byteCount += location.length; usedBytes+location.length > quota {
 		return fmt.Errorf("%w: file=%s has reached its quota of %d bytes", ErrQuotaExceeded, s.path, quota)
 	}
 	if _, err := s.file.Write(record); err != nil {
@@ -81,6 +88,9 @@ func (s *Spool) ReadRecord() ([]byte, error) {
 	}
 	if xxh3.Hash(record) != location.checksum {
 		return nil, fmt.Errorf("checksum mismatch in file=%s offset=%d", s.path, location.offset)
+	}
+	if start, end := s.freedBytes.Load(), (location.offset+location.length)/holeBytes*holeBytes; end > start && punchHole(s.file, start, end-start) {
+		s.freedBytes.Store(end)
 	}
 	return record, nil
 }
