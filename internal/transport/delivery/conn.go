@@ -286,5 +286,13 @@ func (c *Conn) Close() error {
 		c.socket.shutDown()
 		return nil
 	}
+	return c.closeWithoutReset()
+}
+
+// closeWithoutReset requires that no output can expire any more, or that c is aborted.
+func (c *Conn) closeWithoutReset() error {
+	if c.socket != nil && !c.isAborted.Load() {
+		c.socket.setResetOnClose(false)
+	}
 	return c.Conn.Close()
 }

@@ -133,6 +133,28 @@ func TestUnreadReplyIsDiscarded(t *testing.T) {
 	}
 }
 
+func TestKilledProcessSendsNoFurtherOutput(t *testing.T) {
+	p := newConnPair(t)
+	p.setLifetime(time.Minute)
+	writtenCount := p.fillSocket(t)
+	// This is all that the kernel does for a process that has ended.
+	require.NoError(t, p.server.Conn.Close())
+	receivedCount, err := io.Copy(io.Discard, p.client)
+	require.ErrorIs(t, err, syscall.ECONNRESET)
+	require.Less(t, receivedCount, writtenCount)
+}
+
+func TestCloseAfterDeliveredReplyIsOrderly(t *testing.T) {
+	p := newConnPair(t)
+	p.setLifetime(time.Minute)
+	_, err := p.server.Write([]byte("reply"))
+	require.NoError(t, err)
+	require.NoError(t, p.server.Close())
+	received, err := io.ReadAll(p.client)
+	require.NoError(t, err)
+	require.Equal(t, "reply", string(received))
+}
+
 func TestBlockedWriteEndsAtExpiry(t *testing.T) {
 	p := newConnPair(t)
 	p.setLifetime(100 * time.Millisecond)

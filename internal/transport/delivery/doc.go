@@ -12,7 +12,7 @@
 //   - The clock is read after every step of a write but the system call itself (TestExpiredReplyIsNotWritten,
 //     TestPauseDuringWriteSendsNothing).
 //   - Bytes that the peer has not acknowledged at their expiry are discarded, also after Close
-//     (TestUnreadReplyIsDiscarded).
+//     (TestUnreadReplyIsDiscarded). So are all at the end of the process (TestKilledProcessSendsNoFurtherOutput).
 //   - A peer that has received its replies is never dropped (TestDeliveredReplyKeepsConnection).
 //   - The kernel has a timeout of its own, for the time in which the process is stopped
 //     (TestKernelTimeoutFollowsExpiry).

@@ -37,9 +37,11 @@ type guard struct {
 	isArmed     bool
 	armedFor    clock.Time
 	userTimeout time.Duration
-	isClosing   bool
-	closeBy     clock.Time
-	isStopped   bool
+	// resetsAtExit says that the kernel discards the output if the process ends without Close.
+	resetsAtExit bool
+	isClosing    bool
+	closeBy      clock.Time
+	isStopped    bool
 	// onClosed is the argument of AfterClose, until it is called.
 	onClosed func()
 }
@@ -105,6 +107,10 @@ func (c *Conn) trackOutput(endOffset uint64, now clock.Time) {
 	if !g.isArmed || g.marks[0].checkAt < g.armedFor {
 		c.scheduleCheck(g.marks[0].checkAt, now)
 	}
+	if !g.resetsAtExit {
+		g.resetsAtExit = true
+		c.socket.setResetOnClose(true)
+	}
 	if g.userTimeout == 0 || g.userTimeout > max(lifetime, minAcknowledgementDelay) {
 		c.setUserTimeout(lifetime)
 	}
@@ -137,7 +143,7 @@ func (c *Conn) checkDelivery() {
 	case isExpired:
 		c.dropConnection(DropExpiredReply)
 	case isFinished:
-		_ = c.Conn.Close()
+		_ = c.closeWithoutReset()
 		c.guard.stop()
 	}
 }

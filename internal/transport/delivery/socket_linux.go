@@ -111,6 +111,15 @@ func (s *socket) recordWrite(byteCount int, isPartial bool) {
 	}
 }
 
+// setResetOnClose also applies to the close by which the kernel follows the end of the process.
+func (s *socket) setResetOnClose(resets bool) {
+	var linger unix.Linger
+	if resets {
+		linger.Onoff = 1
+	}
+	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &linger) })
+}
+
 // wakeReader raises an event on a socket whose input has ended. Its unread input stays.
 func (s *socket) wakeReader() {
 	_ = s.raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) })

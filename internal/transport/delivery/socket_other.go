@@ -41,6 +41,7 @@ func (*socket) reserveReceiveSpace(int)              {}
 func (*socket) setReceiveBufferLock(bool) bool       { return false }
 func (*socket) readReceiveWindow() int               { return 0 }
 func (*socket) recordWrite(int, bool)                {}
+func (*socket) setResetOnClose(bool)                 {}
 func (*socket) wakeReader()                          {}
 func (*socket) measureInputSilence() time.Duration   { return 0 }
 func (*socket) readRoundTrip() time.Duration         { return 0 }
