@@ -223,6 +223,10 @@ func (s *Session) finishRead(ctx context.Context, state *readState, keys []strin
 	s.floors.CoverAnswers(state.routes, state.tables, items)
 	var refusals []RefusalError
 	measuredAt, now := s.client.readClocks()
+	for leasedAt := state.startedAt; now.Sub(leasedAt) > freshness.LimitsLease; measuredAt, now = s.client.readClocks() {
+		leasedAt = now
+		s.client.confirmLimits(ctx, state, now)
+	}
 	for i := range items {
 		answer := &items[i].Answer
 		if status, age := answer.Classify(now, 0); status == freshness.StatusRefused {
@@ -242,6 +246,29 @@ func (s *Session) finishRead(ctx context.Context, state *readState, keys []strin
 		answer.Value = nil
 	}
 	return nil
+}
+
+// confirmLimits applies the current configuration to the answers of a read that has outlasted freshness.LimitsLease.
+// It refuses them if no cache describes that within the rest of Options.ReadTimeout.
+func (c *Client) confirmLimits(ctx context.Context, state *readState, now clock.Time) {
+	timeout := c.options.ReadTimeout - now.Sub(state.startedAt)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	isConfirmed := timeout > 0 && c.router.RefreshRoutes(ctx) == nil
+	routes := c.router.GetRoutes()
+	for i := range state.batch.Items {
+		item, current := &state.batch.Items[i], routes.FindTable([]byte(state.tables[i].Name))
+		switch {
+		case item.State != lookup.StateAnswered:
+		case !isConfirmed || current == nil || current.DefinitionID != item.DefinitionID:
+			item.RefuseWithCode(lookup.CodeDeadlineExceeded, "the reply is late, and the configuration may have changed since")
+		default:
+			if item.Limits = item.Limits.TightenBudget(current.Budget); current != state.tables[i] {
+				// The description has changed, and lacks max_stale.
+				item.Limits.MaxStale = 0
+			}
+		}
+	}
 }
 
 // readClocks reads measuredAt first, so that the ages at now are upper bounds at that time too.

@@ -118,7 +118,7 @@ func (s *Session) decodeFreshReply(d *directRead, results []Result) bool {
 		}
 		results[i].setLabel(&first, status, age, measuredAt)
 	}
-	return status == freshness.StatusFresh
+	return status == freshness.StatusFresh && now.Sub(sentAt) <= freshness.LimitsLease
 }
 
 // resumeRead continues d with hedges and retries.

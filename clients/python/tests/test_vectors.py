@@ -2,6 +2,7 @@
 
 import json
 import struct
+import time
 import unittest
 from pathlib import Path
 from typing import Any
@@ -125,6 +126,25 @@ class VectorTest(unittest.TestCase):
                     status = "degraded" if state.is_degraded else "fresh"
                     actual = {"status": status, "age_ms": state.age_ms, "ttl_ms": state.ttl_ms}
                 self.assertEqual(actual, vector["expected"])
+
+    def test_late_reply_gets_the_current_budget(self) -> None:
+        def read_late(budget_ms: int) -> freshpath.Result | freshpath.StaleError:
+            description, now = json.loads(json.dumps(VECTORS["description"])), time.monotonic()
+
+            def execute_command(name: str, *_: Any, **__: Any) -> Any:
+                nonlocal now
+                if name == "FDESCRIBE":
+                    return json.dumps(description)
+                now, description["tables"]["stock"]["budget_ms"] = now + 6, budget_ms
+                return [b"old", struct.pack("<c5Q", b"f", 1, 1, 0, 600_000, 0)]
+
+            redis_client = create_redis_mock()
+            redis_client.execute_command = execute_command
+            with mock.patch("time.monotonic", lambda: now):
+                return freshpath.Client(redis_client).create_session().get_many(["stock:a"])[0]
+
+        self.assertIsInstance(read_late(600_000), freshpath.Result)
+        self.assertIsInstance(read_late(1000), freshpath.StaleError)
 
     def test_shed_page_is_refused(self) -> None:
         redis_client = create_redis_mock()

@@ -24,7 +24,15 @@ export type Argument = string | Buffer | number;
 export interface Table {
   path: string;
   affected_paths: string[];
+  /** An earlier release omits it. */
+  budget_ms?: number;
+  max_stale_ms?: number;
 }
+
+// A change of the configuration waits this long for the replies in transit. A later one needs the current limits.
+export const limitsLeaseMs = 5000;
+// A reply this slow can pass that lease before its last check.
+export const lateReplyMs = 4000;
 
 /** The reply to FDESCRIBE. */
 export interface Description {
@@ -158,7 +166,7 @@ interface Refresh {
 
 /** An ioredis client with the cluster's description. */
 export class Connection {
-  #known?: { description: Description; tables: Map<string, Table>; fetchedAt: number };
+  #known?: { description: Description; tables: Map<string, Table>; fetchedAt: number; measureMs: () => number };
   #refresh?: Refresh;
   commitSample?: ClockSample;
   commitBytesInFlight = 0;
@@ -198,6 +206,11 @@ export class Connection {
       tables.push(table);
     }
     return tables;
+  }
+
+  /** Returns the tables of a description that was requested within limitsLeaseMs, or none. */
+  getCurrentTables(): ReadonlyMap<string, Table> {
+    return this.#known && this.#known.measureMs() <= limitsLeaseMs ? this.#known.tables : new Map();
   }
 
   /** Returns the tables of the last description. */
@@ -254,9 +267,10 @@ export class Connection {
   }
 
   async #fetchDescription(signal: AbortSignal): Promise<Description> {
+    const measureMs = startStopwatch();
     const description = JSON.parse(String(await this.#askCaches(signal))) as Description;
     if (description.cluster_id === "") throw new FreshpathError("the cache has not joined its cluster yet");
-    this.#known = { description, tables: new Map(Object.entries(description.tables)), fetchedAt: performance.now() };
+    this.#known = { description, tables: new Map(Object.entries(description.tables)), fetchedAt: performance.now(), measureMs };
     return description;
   }
 }

@@ -1,5 +1,6 @@
 // The reply to FMGET PACKED and FRANGE PACKED, and the last check of its ages.
 
+import type { Table } from "./connection.js";
 import { StaleError, type RefusalCode } from "./errors.js";
 import type { CommitIndex } from "./indexes.js";
 
@@ -53,20 +54,25 @@ export function listShedResults(keys: readonly string[], reply: ReadReply): Stal
   return keys.map((key, i) => createRefusal(key, String(results[i]?.[1])));
 }
 
+/** current has the limits for a late reply, and is null if those are unknown. */
 export function checkAge(
   key: string,
   value: Buffer | null,
   labels: DataView,
   keyIndex: number,
   elapsedMs: number,
+  current?: Table | null,
 ): Result | StaleError {
   const offset = keyIndex * labelBytes;
   const status = labels.getUint8(offset);
   if (status === statusRefused) return createRefusal(key, String(value));
+  if (current === null) {
+    return createRefusal(key, "deadline_exceeded the reply is late, and the configuration may have changed since");
+  }
   const ageMs = readNumber(labels, offset + ageOffset) + elapsedMs;
-  const ttlMs = readNumber(labels, offset + ttlOffset) - elapsedMs;
+  const ttlMs = Math.min(readNumber(labels, offset + ttlOffset) - elapsedMs, (current?.budget_ms ?? Infinity) - ageMs);
   const isFresh = status === statusFresh && ttlMs >= 0;
-  if (!isFresh && ageMs > readNumber(labels, offset + maxStaleOffset)) {
+  if (!isFresh && ageMs > Math.min(readNumber(labels, offset + maxStaleOffset), current?.max_stale_ms ?? Infinity)) {
     const cause = `the answer expired in transit: ageMs=${ageMs} roundTripMs=${elapsedMs}`;
     return new StaleError(`key=${JSON.stringify(key)}: ${cause}`, "budget_exceeded");
   }

@@ -1,6 +1,7 @@
 import { Commit } from "./commit.js";
 import {
-  callTimeoutMs, checkText, createDescribeTimeoutError, getTable, getTableName, startStopwatch, translateError, waitWithTimeout,
+  callTimeoutMs, checkText, createDescribeTimeoutError, getTable, getTableName, lateReplyMs, limitsLeaseMs, startStopwatch,
+  translateError, waitWithTimeout,
 } from "./connection.js";
 import type { Connection, Description, Table } from "./connection.js";
 import type { CookieCodec } from "./cookies.js";
@@ -178,20 +179,27 @@ export class Session {
     const measureMs = startStopwatch();
     const { tracer } = this.connection;
     if (!tracer) {
-      const reply = await this.#sendRead(name, keys[0], commandArguments, timeoutMs);
+      const reply = await this.#sendRead(name, keys[0], commandArguments, timeoutMs, measureMs);
       return this.#finishRead(description, keys, tables, paths, reply, measureMs);
     }
     const checkAges = await traceRead(tracer, name, paths, keys.length, async () => {
-      const reply = await this.#sendRead(name, keys[0], commandArguments, timeoutMs);
+      const reply = await this.#sendRead(name, keys[0], commandArguments, timeoutMs, measureMs);
       return () => this.#finishRead(description, keys, tables, paths, reply, measureMs);
     });
     return checkAges();
   }
 
   /** Resolves to undefined after timeoutMs. */
-  #sendRead(name: string, firstKey: string, commandArguments: string[], timeoutMs: number): Promise<ReadReply | undefined> {
+  async #sendRead(
+    name: string, firstKey: string, commandArguments: string[], timeoutMs: number, measureMs: () => number,
+  ): Promise<ReadReply | undefined> {
     const call = this.connection.callRead(name, firstKey, commandArguments) as Promise<ReadReply>;
-    return waitWithTimeout(call, timeoutMs, translateError);
+    const reply = await waitWithTimeout(call, timeoutMs, translateError);
+    if (reply && measureMs() > lateReplyMs) {
+      // After a failure, #finishRead refuses the reply.
+      await this.connection.loadDescription([], Math.min(limitsLeaseMs, timeoutMs - measureMs())).catch(() => undefined);
+    }
+    return reply;
   }
 
   /** Raises the floors, and makes the last check of the ages. It can be repeated. */
@@ -218,7 +226,9 @@ export class Session {
       this.#raisePathFloor(path, BigInt(highest), description);
     }
     const elapsedMs = Math.ceil(measureMs() / (1 - description.max_drift));
-    return keys.map((key, i) => checkAge(key, reply[i] as Buffer | null, labels, i, elapsedMs));
+    const current = elapsedMs > limitsLeaseMs ? this.connection.getCurrentTables() : undefined;
+    return keys.map((key, i) =>
+      checkAge(key, reply[i] as Buffer | null, labels, i, elapsedMs, current && (current.get(getTableName(key)) ?? null)));
   }
 
   /**

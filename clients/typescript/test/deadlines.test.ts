@@ -85,3 +85,21 @@ await test("a watch without a description yields a refusal, and waits until its 
   controller.abort(reason);
   await ending;
 });
+
+await test("a late reply gets the current budget", options, async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  for (const budgetMs of [600_000, 1000]) {
+    const current = structuredClone(description) as { tables: Record<string, { budget_ms?: number }> };
+    const label = Buffer.alloc(41);
+    label.write("f");
+    label.writeUInt32LE(600_000, 25);
+    const sendCommand = (): Promise<Buffer[]> => {
+      [nowMs, current.tables.stock.budget_ms] = [nowMs + 6000, budgetMs];
+      return Promise.resolve([Buffer.from("old"), label]);
+    };
+    const redis = { callBuffer: () => Promise.resolve(JSON.stringify(current)), sendCommand } as unknown as Redis;
+    const [result] = await (await new Client(redis).createSession()).getMany(["stock:a"]);
+    assert.equal(result instanceof StaleError, budgetMs === 1000);
+  }
+});

@@ -12,6 +12,7 @@ type describedTable struct {
 	AffectedPaths        []string `json:"affected_paths"`
 	IsView               bool     `json:"is_view"`
 	MaxStaleMilliseconds int64    `json:"max_stale_ms"`
+	BudgetMilliseconds   int64    `json:"budget_ms"`
 }
 
 // executeFDescribe replies with JSON, which has the same form in RESP2 and RESP3 and in every library.
@@ -19,6 +20,7 @@ func executeFDescribe(c *connection, _ [][]byte) error {
 	cfg, tables := c.server.env.Config.Load(), map[string]describedTable{}
 	for _, table := range cfg.Tables {
 		described := describedTable{Path: table.Path.Name, IsView: table.View != nil, MaxStaleMilliseconds: table.Path.Limits.MaxStale.Milliseconds()}
+		described.BudgetMilliseconds = table.Path.Limits.Budget.Milliseconds()
 		for _, path := range table.AffectedPaths {
 			described.AffectedPaths = append(described.AffectedPaths, path.Name)
 		}

@@ -1,7 +1,8 @@
 """The client for asyncio. Each method is as the one of Client or Session with its name."""
 
+import asyncio
 from collections.abc import AsyncGenerator, Mapping, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from decimal import Decimal
 from functools import partial
 from typing import Any
@@ -11,7 +12,7 @@ import redis.asyncio
 from ._arguments import check_type, list_strings
 from ._async_connection import AsyncConnection
 from ._client import check_redis_client, decode_own_token
-from ._connection import Stopwatch
+from ._connection import LATE_REPLY_SECONDS, LIMITS_LEASE_SECONDS, Stopwatch
 from ._cookies import CookieCodec
 from ._errors import StaleError
 from ._event_stream import HttpOptions
@@ -61,14 +62,22 @@ class AsyncSession(SessionBase):
             paths = [description.get_table(key).path for key in keys]
         options, stopwatch = self._list_read_options(description, paths, budget_ms), Stopwatch()
         if self._connection.tracer is None:
-            reply = await self._connection.call_async(*command, *options)
+            reply = await self._send_read(command + options, stopwatch)
         else:
             # The end of the span can take time, so the ages are checked again after it.
             with start_read_span(self._connection.tracer, command[0], paths) as span:
-                reply = await self._connection.call_async(*command, *options)
+                reply = await self._send_read(command + options, stopwatch)
                 if span.is_recording():
                     describe_results(span, self._finish_read(description, keys, paths, reply, stopwatch))
         return self._finish_read(description, keys, paths, reply, stopwatch)
+
+    async def _send_read(self, arguments: list[str | bytes | int], stopwatch: Stopwatch) -> Any:
+        reply = await self._connection.call_async(*arguments)
+        if stopwatch.measure_seconds() > LATE_REPLY_SECONDS:
+            with suppress(redis.RedisError, TimeoutError):
+                async with asyncio.timeout(LIMITS_LEASE_SECONDS):
+                    await self._connection.load_description_async()
+        return reply
 
     async def commit(
         self,

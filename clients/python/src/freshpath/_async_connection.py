@@ -20,6 +20,7 @@ from ._connection import (
     Connection,
     Description,
     NotSentError,
+    Stopwatch,
     create_describe_timeout_error,
     list_options,
     raise_translated,
@@ -100,7 +101,7 @@ class AsyncConnection(Connection):
                 await self._redis.initialize()
             except CALL_ERRORS as error:
                 raise_translated(error)
-        nodes, pending = self.list_nodes(), set[asyncio.Task[Any]]()
+        nodes, pending, since_request = self.list_nodes(), set[asyncio.Task[Any]](), Stopwatch()
         try:
             while True:
                 if nodes:
@@ -109,7 +110,7 @@ class AsyncConnection(Connection):
                 replies, pending = await asyncio.wait(pending, timeout=delay, return_when=asyncio.FIRST_COMPLETED)
                 for reply in sorted(replies, key=lambda reply: reply.exception() is not None):
                     if reply.exception() is None or not (nodes or pending):
-                        return self._store_description(reply.result())
+                        return self._store_description(reply.result(), since_request)
         finally:
             for call in pending:
                 discard_task(call)

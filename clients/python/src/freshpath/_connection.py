@@ -26,6 +26,10 @@ REFRESH_INTERVAL_SECONDS = 2.0
 # Limits the refreshes that keys of unknown tables cause.
 MIN_REFRESH_INTERVAL_SECONDS = 0.1
 DESCRIBE_HEDGE_SECONDS = 0.2
+# A change of the configuration waits this long for the replies in transit. A later one needs the current limits.
+LIMITS_LEASE_SECONDS = 5.0
+# A reply this slow can pass that lease before its last check.
+LATE_REPLY_SECONDS = 4.0
 # Limits each wait of an FDESCRIBE to a cache that has not answered an abandoned one.
 SILENT_CACHE_TIMEOUT_SECONDS = 3.5
 # A thread that waits for a commit's reply notices the end of that commit within this time.
@@ -46,6 +50,9 @@ class Table:
     name: str
     path: str
     affected_paths: list[str]
+    budget_ms: int | None = None
+    """None from an earlier release."""
+    max_stale_ms: int = 0
 
 
 @dataclass(frozen=True)
@@ -58,6 +65,7 @@ class Description:
     fetched_at: float
     paths_version: int
     floor_codes: dict[str, int]
+    since_request: "Stopwatch"
 
     def get_table(self, key: str) -> Table:
         name, separator, _ = key.partition(":")
@@ -321,13 +329,19 @@ class Connection:
         """Return a recent description, and a newer one if that lacks a table of keys."""
         if (known := self.find_description(keys)) is not None:
             return known
-        return self._store_description(self._fetch_description(timeout_seconds))
+        since_request = Stopwatch()
+        return self._store_description(self._fetch_description(timeout_seconds), since_request)
 
-    def _store_description(self, encoded_reply: bytes) -> Description:
+    def _store_description(self, encoded_reply: bytes, since_request: Stopwatch) -> Description:
         reply = json.loads(encoded_reply)
         if not reply["cluster_id"]:
             raise redis.BusyLoadingError("the cache has not joined its cluster yet")
-        tables = {name: Table(name, table["path"], table["affected_paths"]) for name, table in reply["tables"].items()}
+        tables = {
+            name: Table(
+                name, table["path"], table["affected_paths"], table.get("budget_ms"), table.get("max_stale_ms", 0)
+            )
+            for name, table in reply["tables"].items()
+        }
         self._description = Description(
             reply["cluster_id"],
             reply["max_drift"],
@@ -335,5 +349,6 @@ class Connection:
             time.monotonic(),
             reply["floor_names"]["paths_version"],
             reply["floor_names"]["codes"],
+            since_request,
         )
         return self._description

@@ -4,11 +4,13 @@ import struct
 from dataclasses import dataclass
 from typing import Any
 
+from ._connection import LIMITS_LEASE_SECONDS, Description
 from ._errors import RefusalCode, StaleError
 
 # The status, version, as_of, age_ms, ttl_ms and max_stale_ms of one key.
 LABEL = struct.Struct("<c5Q")
 AS_OF_INDEX = 2
+UNCONFIRMED_REASON = b"deadline_exceeded the reply is late, and the configuration may have changed since"
 
 
 @dataclass(frozen=True)
@@ -42,6 +44,25 @@ def split_reply(reply: list[Any], key_count: int) -> tuple[list[Any], list[tuple
         results = reply if len(reply) == key_count else [reply]
         return [result[1] for result in results], [(b"r", 0, 0, 0, 0, 0)] * key_count
     return reply[:-1], list(LABEL.iter_unpack(reply[-1]))
+
+
+def apply_current_limits(
+    description: Description, keys: list[str], values: list[Any], labels: list[tuple[Any, ...]]
+) -> tuple[list[Any], list[tuple[Any, ...]]]:
+    """Return the values and labels of a late reply under description, or refusals if that is late too."""
+    is_current, values, labels = (
+        description.since_request.measure_seconds() <= LIMITS_LEASE_SECONDS,
+        [*values],
+        [*labels],
+    )
+    for i, (status, version, as_of, age_ms, ttl_ms, max_stale_ms) in enumerate(labels):
+        table = description.tables.get(keys[i].partition(":")[0])
+        if status != b"r" and (table is None or not is_current):
+            values[i], labels[i] = UNCONFIRMED_REASON, (b"r", 0, 0, 0, 0, 0)
+        elif table is not None and table.budget_ms is not None:
+            ttl_ms, max_stale_ms = min(ttl_ms, table.budget_ms - age_ms), min(max_stale_ms, table.max_stale_ms)
+            labels[i] = (status, version, as_of, age_ms, ttl_ms, max_stale_ms)
+    return values, labels
 
 
 def check_ages(

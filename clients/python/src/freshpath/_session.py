@@ -1,8 +1,12 @@
+import contextlib
 from collections.abc import Generator, Mapping, Sequence
 from decimal import Decimal
+from typing import Any
+
+import redis
 
 from ._arguments import check_type, list_strings
-from ._connection import Stopwatch
+from ._connection import LATE_REPLY_SECONDS, LIMITS_LEASE_SECONDS, Stopwatch
 from ._errors import StaleError
 from ._pages import Page, build_range_command, decode_page
 from ._results import Result, build_read_command, get_only_result
@@ -65,14 +69,22 @@ class Session(SessionBase):
             paths = [description.get_table(key).path for key in keys]
         options, stopwatch = self._list_read_options(description, paths, budget_ms), Stopwatch()
         if self._connection.tracer is None:
-            reply = self._connection.call_command(*command, *options)
+            reply = self._send_read(command + options, stopwatch)
         else:
             # The end of the span can take time, so the ages are checked again after it.
             with start_read_span(self._connection.tracer, command[0], paths) as span:
-                reply = self._connection.call_command(*command, *options)
+                reply = self._send_read(command + options, stopwatch)
                 if span.is_recording():
                     describe_results(span, self._finish_read(description, keys, paths, reply, stopwatch))
         return self._finish_read(description, keys, paths, reply, stopwatch)
+
+    def _send_read(self, arguments: list[str | bytes | int], stopwatch: Stopwatch) -> Any:
+        reply = self._connection.call_command(*arguments)
+        if stopwatch.measure_seconds() > LATE_REPLY_SECONDS:
+            # After a failure, _finish_read refuses the reply.
+            with contextlib.suppress(redis.RedisError):
+                self._connection.load_description(timeout_seconds=LIMITS_LEASE_SECONDS)
+        return reply
 
     def commit(
         self,

@@ -9,11 +9,11 @@ from typing import Any
 
 from ._arguments import check_mapping, check_type, list_strings
 from ._commit import Commit
-from ._connection import Connection, Description, Stopwatch, Table
+from ._connection import LIMITS_LEASE_SECONDS, Connection, Description, Stopwatch, Table
 from ._cookies import CookieCodec
 from ._errors import ConflictError, ForeignSessionError, InvalidError, StaleError
 from ._floors import ALL_PATHS, PATH_WRITE_PREFIX, WRITE_FLOOR_PREFIX, follow_description, raise_floor
-from ._results import AS_OF_INDEX, Result, check_ages, split_reply
+from ._results import AS_OF_INDEX, Result, apply_current_limits, check_ages, split_reply
 from ._token import encode_token
 from ._watch import Watch
 
@@ -81,6 +81,9 @@ class SessionBase:
                 raise_floor(self._floors, path, as_of)
         self._cover_moved_tables(description, max(as_ofs.values()))
         elapsed_ms = math.ceil(1000 * stopwatch.measure_seconds() / (1 - description.max_drift))
+        if elapsed_ms > 1000 * LIMITS_LEASE_SECONDS:
+            values, labels = apply_current_limits(self._connection.get_last_description(), keys, values, labels)
+            elapsed_ms = math.ceil(1000 * stopwatch.measure_seconds() / (1 - description.max_drift))
         return check_ages(keys, values, labels, elapsed_ms)
 
     def _create_watch(
