@@ -17,7 +17,8 @@ func TestLateReplyGetsTheCurrentBudget(t *testing.T) {
 	for _, isTightened := range []bool{false, true} {
 		runWithOptions(t, freshpath.Options{ReadTimeout: time.Minute, HedgeDelay: time.Minute}, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
 			cluster.update(func() {
-				cluster.replyDelay = 6 * time.Second
+				// Only the answer is slow, because its value is the key.
+				cluster.stockDelay = 6 * time.Second
 				cluster.editAnswer = func(string, *lookup.Batch, *lookup.Item) {
 					for i := 0; isTightened && i < len(cluster.environments); i++ {
 						cluster.environments[i].Config.Store(tighter)
@@ -25,7 +26,7 @@ func TestLateReplyGetsTheCurrentBudget(t *testing.T) {
 					}
 				}
 			})
-			_, err := client.NewSession().Get(t.Context(), "rec:1")
+			_, err := client.NewSession().Get(t.Context(), "rec:stock:1")
 			if isTightened {
 				require.ErrorIs(t, err, freshpath.ErrStale)
 			} else {

@@ -449,7 +449,8 @@ class StandaloneTest(unittest.TestCase):
 
         def delay_reply(*arguments: Any, **options: Any) -> Any:
             reply = execute_command(*arguments, **options)
-            delays.append(61)
+            if arguments[0] == "FMGET":
+                delays.append(61)
             return reply
 
         retry_while_stale(lambda: (self.session.get(self.price), self.session.get(self.stock)))
