@@ -50,7 +50,8 @@ func (a *agreement) matchesCatalog(inspected *catalog.Catalog) bool {
 		shape, problem := a.findShape(inspected, table)
 		actual, _ := json.Marshal(stored.Shape)
 		expected, _ := json.Marshal(shape)
-		if !bytes.Equal(actual, expected) || problem != "" && problem != stored.Cause {
+		if !bytes.Equal(actual, expected) || problem != "" && problem != stored.Cause ||
+			stored.UsesBindingsRules && shape != nil && stored.NameVersions != inspected.Details[table].NameVersions {
 			return false
 		}
 	}

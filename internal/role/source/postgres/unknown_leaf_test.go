@@ -124,6 +124,25 @@ func TestRevertedRenameOutdatesItsTable(t *testing.T) {
 	require.Zero(t, c.countReloads())
 }
 
+// No catalog.Version covers the row type, so only the restarted connector has inspected its new version.
+func TestConnectorsAgreeAfterGrantOnRowType(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	a, b := f.startConnector("a").waitUntilFresh(), f.startConnector("b").waitUntilFresh()
+	f.server.Execute("REVOKE USAGE ON TYPE prices FROM PUBLIC")
+	b.stop()
+	b = f.startConnector("b")
+	readRecordVersions := func() string {
+		for range 3 {
+			a.waitUntilFresh()
+			b.waitUntilFresh()
+		}
+		return pgtest.Query[string](f.server,
+			"SELECT string_agg(xmin::text, ' ') FROM freshpath.system_rows WHERE starts_with(name, '"+recordPrefix+"')")
+	}
+	require.Equal(t, readRecordVersions(), readRecordVersions())
+}
+
 func TestCreationOfPartitionInProgressOutdatesNothing(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, partitionedTable, plainMapping)
