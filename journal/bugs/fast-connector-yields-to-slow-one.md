@@ -1,4 +1,4 @@
-# A fast connector yields its verification to a slow one (open)
+# A fast connector yields its verification to a slow one
 
 - **Found by:** an independent test (model-labelled), from reading [this fix](lagging-connector-blocks-current-ones.md).
 - **Promise:** one slow connector does not age the answers of the others.
@@ -7,4 +7,5 @@
 - **Repeats:** 2 of 2. b923b30d recovered in 9.5 s, so this is a regression.
 - **Cause:** `yieldToLeadingPeer` (verification.go) yields to a peer with any lead, and the witness is then that peer, however long its backlog takes.
 - **Remainder:** if the slow connector returns first, it is ahead of the others at once, and never yields. b923b30d has that too (`lagging-connector-blocks-current-ones-remainder`).
-- **Suggested fix:** yield only if the peer's lead exceeds the WAL that the peer still has to read. That ends the regression. The remainder needs every connector to stream unverified at once, so that the first to finish answers.
+- **Fix:** no position tells which connector is faster, so both now stream. See [the first bug](lagging-connector-blocks-current-ones.md). Both scripts of this find then passed.
+- **Test:** `TestLaggingConnectorSharesTheVerificationWithACurrentOne`, whose rule no longer depends on which connector is ahead.

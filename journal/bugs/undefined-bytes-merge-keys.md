@@ -7,7 +7,7 @@
 - **Repeats:** 2 of 2, and on 681ca51c. Bytes that have characters pass.
 - **Cause:** `textEncoding.decodeText` gives `0xff` for each such byte, and relies on a later check. Only `appendField` has one, and neither `AppendKey` nor `appendSingleValue` calls it for text.
 - **Related:** in `EUC_JP`, the server converts both `0xa2e2` and `0xadf0` to `≒`. Two rows with those keys gave the same wrong aggregate, in one run.
-- **Fix:** from cluster version 5, the marker is followed by its byte, so keys stay distinct, and a single value with one is a failed row. The keys of stored rows change, so `cluster finalize` reloads the tables of a database with such an encoding.
+- **Fix:** from cluster version 5, the marker is followed by its byte, so keys stay distinct, and a single value with one is a failed row. The keys of stored rows change, so a table of an earlier release takes this at [its next load](finalize-unloads-windows-tables.md).
 - **Rejected:** failing the merged row. A delete of either row would remove the failure, and a view would then lack the other.
 - **Open:** the server itself merges some characters of multibyte encodings, such as `EUC_JP`, when it converts them to UTF-8.
 - **Test:** `TestBytesWithoutCharacterKeepKeysDistinct`.

@@ -45,6 +45,8 @@ type Connector struct {
 	loadSilenceTimeout, streamSilenceTimeout time.Duration
 	// slotStallTimeout is that of the next call of detectSenderStall.
 	slotStallTimeout time.Duration
+	// yieldCount counts the sessions that yieldToWaitingPeer has ended since the last watermark.
+	yieldCount int
 	// dialGrace is that of checkObservations.
 	dialGrace time.Duration
 
@@ -154,9 +156,10 @@ func (c *Connector) Run(ctx context.Context) error {
 		}
 		c.metrics.failureCount.Inc()
 		c.reportFailure(err)
-		if errors.Is(err, errLeadingPeer) {
-			delay = peerGrace
-		} else if c.GetTracker().Load().Newest != before || !errors.Is(err, errSnapshotFailed) {
+		if c.GetTracker().Load().Newest != before {
+			c.yieldCount = 0
+		}
+		if c.GetTracker().Load().Newest != before || !errors.Is(err, errSnapshotFailed) {
 			delay = minRetryDelay
 		}
 		watch.Sleep(ctx, delay)

@@ -30,7 +30,7 @@ const undefinedByteMarker = 0xff
 
 // selectRules returns the encoding for the rows of table.
 func (e textEncoding) selectRules(table *record) textEncoding {
-	e.keepsUndefinedBytes = table.UsesBindingsRules
+	e.keepsUndefinedBytes = table.KeepsUndefinedBytes
 	return e
 }
 

@@ -100,7 +100,7 @@ func TestCopyComesFromTheFirstPeerWithoutLag(t *testing.T) {
 	require.Equal(t, "near", node.Name)
 }
 
-func TestLaggingConnectorLeavesTheVerificationToACurrentOne(t *testing.T) {
+func TestLaggingConnectorSharesTheVerificationWithACurrentOne(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, plainTable+"; ALTER TABLE prices ADD note text", plainMapping)
 	current := f.startConnector("a").waitUntilFresh()

@@ -243,9 +243,6 @@ func (r *reconciler) planRecords(
 		if r.unrevisedTables[table] && !a.isExtended {
 			cause = cmp.Or(cause, unknownLeafCause)
 		}
-		if previous != nil && r.lacksBindingsRules(previous) && r.encoding.charmap != nil {
-			cause = cmp.Or(cause, "its keys may lack bytes that have no character in the database's encoding")
-		}
 		next, err := r.planRecord(ctx, a, table, cause)
 		if err != nil {
 			return nil, err

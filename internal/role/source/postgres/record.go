@@ -17,7 +17,7 @@ const (
 	// recordPrefix and the name of a base table name the system row of its record.
 	recordPrefix = "table:"
 	// A record has the earliest version with its fields. extendedRecordFormatVersion adds recordExtension,
-	// leafLoadRecordFormatVersion its LeafLoadCount, and recordFormatVersion its UsesBindingsRules.
+	// leafLoadRecordFormatVersion its LeafLoadCount, and recordFormatVersion the later ones.
 	recordFormatVersion         = 6
 	leafLoadRecordFormatVersion = 5
 	extendedRecordFormatVersion = 4
@@ -75,6 +75,8 @@ type recordExtension struct {
 	LeafLoadCount uint64 `json:",omitempty"`
 	// UsesBindingsRules selects the decoding of version.Bindings, in decoder.applyLog and tableState.needsLeafEntries.
 	UsesBindingsRules bool `json:",omitempty"`
+	// KeepsUndefinedBytes is that of the table's textEncoding. It changes only with Token, since keys depend on it.
+	KeepsUndefinedBytes bool `json:",omitempty"`
 	// NameVersions is from catalog.TableDetails. It needs UsesBindingsRules.
 	NameVersions catalog.NameVersions `json:",omitzero"`
 }
@@ -95,7 +97,7 @@ func decodeRecord(encoded []byte) (*record, error) {
 // finishRecord sets the fields of r that derive from the others.
 func finishRecord(r record) *record {
 	switch {
-	case r.UsesBindingsRules:
+	case r.UsesBindingsRules || r.KeepsUndefinedBytes:
 		r.FormatVersion = recordFormatVersion
 	case r.LeafLoadCount != 0:
 		r.FormatVersion = leafLoadRecordFormatVersion

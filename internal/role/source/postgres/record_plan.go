@@ -43,6 +43,8 @@ func (r *reconciler) planRecord(ctx context.Context, a *agreement, table, cause 
 		MaxTransactionSize: a.cfg.Postgres.MaxTransactionSize,
 		recordExtension:    a.newExtension(table, shape),
 	}
+	restarted.KeepsUndefinedBytes = r.encoding.charmap != nil &&
+		(a.settingsRow == nil || r.env.Endpoint.ClusterVersion.IsActive(version.Bindings))
 	// The rows of an earlier mapping are kept only while its record describes them.
 	restarted.IsStaged = !r.isForSnapshot && previous.keepsRows(restarted.Mapping) && previous.Earlier == nil
 	switch {

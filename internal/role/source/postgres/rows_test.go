@@ -261,9 +261,13 @@ func TestBytesWithoutCharacterKeepKeysDistinct(t *testing.T) {
 	f := newFixture(t, "CREATE TABLE prices (id text PRIMARY KEY, note text);"+fmt.Sprintf(insertSQL, "81", "31")+
 		fmt.Sprintf(insertSQL, "8d", "32"), `tables: [{from: prices, key: "price:id", value: note}]`, server)
 	f.placement.Nodes, f.volatileDisks["a"], f.clusterVersion = f.placement.Nodes[:1], vfs.NewMem(), version.Bindings-1
+	f.applyConfig(f.cfg)
 	f.startConnector("a").waitUntilFresh().stop()
 	f.clusterVersion = version.Bindings
 	c := f.startConnector("a")
+	c.waitUntilFresh().listRows()
+	require.Zero(t, c.countReloads(), "an upgrade loads nothing")
+	server.Execute("ALTER PUBLICATION freshpath DROP TABLE prices; ALTER PUBLICATION freshpath ADD TABLE prices")
 	c.requireRows("price:\xff\x81", "1", "price:\xff\x8d", "2")
 	server.Execute(fmt.Sprintf(insertSQL, "8f", "90"))
 	rows, _ := c.waitUntilFresh().listRows()

@@ -74,7 +74,7 @@ func (s *session) followStream(ctx context.Context) error {
 	group.Go(func() error { return s.sendHeartbeats(ctx, d.gate) })
 	group.Go(func() error { return s.runLoaders(ctx) })
 	group.Go(func() error { return s.confirmPositions(ctx) })
-	group.Go(func() error { return s.yieldToLeadingPeer(ctx, d.gate) })
+	group.Go(func() error { return s.yieldToWaitingPeer(ctx, d.gate) })
 	group.Go(func() error {
 		return s.streamReader.runWithTimeout(ctx, s.streamSilenceTimeout, func(ctx context.Context) error {
 			context.AfterFunc(ctx, func() { _ = socket.Close() })

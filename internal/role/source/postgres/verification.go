@@ -15,6 +15,9 @@ const (
 	// reportTimeout lets a peer notice the loss of the previous primary, which takes it up to queryTimeout.
 	reportTimeout = queryTimeout + time.Second
 
+	// rendezvousDelay lets a connector that has yielded connect again.
+	rendezvousDelay = time.Second
+
 	// witnessLockSQL marks a session that is verified, or whose stream will decide that. Other sessions
 	// wait for its answer. It and hasWitnessSQL are expressions on the state table.
 	witnessLockSQL = "pg_advisory_lock_shared(state.tableoid::integer, hashtext(cluster_id))"
@@ -22,7 +25,7 @@ const (
 		AND objid = hashtext(cluster_id)::oid AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))`
 )
 
-var errLeadingPeer = errors.New("a connector that is further ahead verifies the database's history first")
+var errWaitingPeer = errors.New("the stream starts again, so that a waiting connector can verify the database's history too")
 
 // verifyHistory returns nil if the server has every commit that was published with its offset, or if
 // s.known bounds all of them, so that the stream will tell. The server's own state proves nothing: a rollback
@@ -37,7 +40,7 @@ func (s *session) verifyHistory(ctx context.Context) error {
 	if err := s.execute(ctx, "UPDATE "+s.schema+".state SET verified_start = clock_timestamp()"); err != nil {
 		return err
 	}
-	for deadline := time.Now().Add(reportTimeout); ; {
+	for deadline, followsYield := time.Now().Add(reportTimeout), s.yieldCount > 0; ; {
 		// The peers are asked first, so that none can report a commit above walEnd.
 		peers := s.fetchPeers(ctx, &s.peerCalls)
 		if err := s.compareReports(ctx, peers); err != nil {
@@ -50,9 +53,14 @@ func (s *session) verifyHistory(ctx context.Context) error {
 		s.isVerified = s.isVerified || isAnswered
 		switch missing := s.findMissingReport(peers); {
 		case s.isVerified || s.isLoaded && missing == "":
-			return s.execute(ctx, "SELECT "+witnessLockSQL+" FROM "+s.schema+".state")
+			err := s.execute(ctx, "SELECT "+witnessLockSQL+" FROM "+s.schema+".state")
+			if followsYield && !s.isVerified {
+				// The report of a connector counts only until it streams.
+				watch.Sleep(ctx, rendezvousDelay)
+			}
+			return err
 		case hasWitness:
-			deadline = time.Now().Add(reportTimeout)
+			deadline, followsYield = time.Now().Add(reportTimeout), true
 			s.setActivity("another connector's session to confirm the database's history")
 		case !s.isLoaded:
 			// A lost branch may have loaded and published this offset.
@@ -115,27 +123,26 @@ func (s *session) findMissingReport(peers []peer) string {
 	return ""
 }
 
-// yieldToLeadingPeer ends an unverified session that is still behind a connector which waits for its answer. That one can
-// then verify the history from the same reports, without this one's backlog.
-func (s *session) yieldToLeadingPeer(ctx context.Context, g *gate) error {
+// yieldToWaitingPeer ends an unverified session for whose answer another connector waits. Both then verify the history
+// from the same reports, each with its own stream, so the faster one answers.
+func (s *session) yieldToWaitingPeer(ctx context.Context, g *gate) error {
 	const isConnectedSQL = `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database()
-		AND starts_with(application_name, $1) AND query_start > now() - $2::interval)`
-	for !s.isVerified && watch.Sleep(ctx, confirmInterval) && !g.hasWatermark.Load() {
+		AND application_name ^@ ANY ($1::text[]) AND query_start > now() - $2::interval)`
+	// The delay doubles, so a stream ends its backlog even if the other connector never starts one.
+	for !s.isVerified && watch.Sleep(ctx, confirmInterval<<s.yieldCount) && !g.hasWatermark.Load() {
 		peers := s.fetchPeers(ctx, &s.peerCalls)
+		var prefixes []string
+		for _, p := range peers {
+			prefixes = append(prefixes, formatSlotName(s.name, p.node.Name)+":")
+		}
+		var isConnected bool
 		if s.findMissingReport(peers) != "" {
 			continue
-		}
-		for _, p := range peers {
-			if !p.checkpoint.isAfter(s.checkpoint.Load()) {
-				continue
-			}
-			var isConnected bool
-			arguments := []any{formatSlotName(s.name, p.node.Name) + ":", confirmInterval}
-			if err := s.query(ctx, isConnectedSQL, arguments, &isConnected); err != nil {
-				return err
-			} else if isConnected {
-				return errLeadingPeer
-			}
+		} else if err := s.query(ctx, isConnectedSQL, []any{prefixes, confirmInterval}, &isConnected); err != nil {
+			return err
+		} else if isConnected {
+			s.yieldCount++
+			return errWaitingPeer
 		}
 	}
 	return nil
