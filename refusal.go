@@ -21,7 +21,7 @@ const (
 	RefusalNoSnapshot RefusalCode = "no_snapshot"
 	// RefusalInvalidFloor says that the session's floor is above every commit index, or was lost in a restore. Start a new session.
 	RefusalInvalidFloor RefusalCode = "invalid_floor"
-	// RefusalNoToken says that the key needed an escalation, and the cap is reached.
+	// RefusalNoToken says that the key needed an escalation, and the cap is reached or the region's link is congested.
 	RefusalNoToken RefusalCode = "no_token"
 	// RefusalOverloaded says that a node did not admit the read. An immediate retry prolongs the overload.
 	RefusalOverloaded RefusalCode = "overloaded"

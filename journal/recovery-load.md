@@ -74,3 +74,24 @@ Only a *returned* node ends its region's backoff, and only with a prompt handsha
 The first guess was that only routes that answer were left. A trace showed that most changes left a route that had answered nothing: the resent batches were one frame of up to 2.6 MB, which had to arrive whole.
 In the model of `TestSaturatedLinkKeepsGoodputAndRecovers`, a spike of three times the link's capacity saved 810 of 12,000 transactions and left 2,900 unknown. It now saves about 4,800, and refuses nearly all others.
 On real TCP the saved share during the spike is still far below the limit.
+
+## Reads of a lagging region
+The case is [remote-reads-keep-region-stale](bugs/remote-reads-keep-region-stale.md). The figures are single runs on 3 cores. The sockets' counters gave the senders in the collapse, in KB/s of a link of 1,000:
+delegations 80 to 290, escalations through remote gateways 170 to 260, clients 110 to 210, and the member and gateways, with their own escalations, 120 to 280. Nearly all replies came too late.
+
+A window of bytes in each caller was rejected by reasoning: one open read for each of 20 clients is already half of the link, and no client knows whether the stream gains.
+The cache knows that, and every caller passes through it: a final refusal ends a client's retries, and so the ejections that send its first attempts abroad. So `linkShare` is the only limit, and no client has changed.
+
+| rule | age of the caches 25 s after the outage | clients' bytes, KB/s |
+| --- | --- | --- |
+| None | 26 s | 150 |
+| Limit while reads are late and the stream advances | 28 s or more | 140 to 400 |
+| Also without an advance; every refusal is final; end 3 s after the last current remote cache | 28 s | 50 to 400 |
+| End only after 10 s, and raise the share after timely reads | 22 s | 10 to 90 |
+| **Raise it when the stream gains, and otherwise only after 15 s** | current after about 8 s | 10 |
+
+The wrong guesses: a stream behind a congested link delivers nothing for many seconds, because its frames are large. The survey's probes time out behind the delegated replies, so their failure is no partition.
+And reads are timely again long before the stream has recovered.
+
+With the last rule the region was current within 8 s with `policy: refuse`, with a queue of 20 ms, and with 220 or 1,500 reads a second, and within 13 s with a queue of 1 s or `policy: degrade`. With 20 reads a second it took under 4 s, without the rule.
+Reads of an overloaded cache or replica are exempt, because another region serves them best. So are reads that are small beside the stream. Fills and forwards to other regions, and reads that only have a high floor, are not limited.

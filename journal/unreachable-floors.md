@@ -43,3 +43,5 @@ The cost is that a lone read is refused after up to 2 s, instead of at once, dur
 ## What the argument for pipelines does not cover
 A model-labelled check found it sound only for a hit that waits behind a floor on a cache that is itself stalled. It omits a receiving cache whose own links are healthy, as in the script,
 and a pipeline in which no hit waits, where the early refusal gains nothing. `short-stall-refuses-pipelined-floors` is therefore an open bug, and no limit.
+
+The first omission is now [fixed](bugs/short-stall-refuses-pipelined-floors.md). The script shows the second.

@@ -24,6 +24,9 @@ type Status struct {
 	receivedAt clock.Time
 }
 
+// IsPrompt reports whether any lag of the node is that of its upstream or of its link.
+func (s Status) IsPrompt() bool { return s.isPrompt }
+
 // The tags of the reply to a status call.
 const (
 	// tagRevokingFailure carries the text of a revokingError.

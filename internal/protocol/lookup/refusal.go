@@ -17,7 +17,7 @@ const (
 	CodeOtherDefinition
 	// CodeInvalidFloor says that the source had not reached the floor when the read arrived, or that a restore has lost it.
 	CodeInvalidFloor
-	// CodeNoToken says that the escalation cap is reached.
+	// CodeNoToken says that the escalation cap is reached, or that the read has yielded its region's link to the stream.
 	CodeNoToken
 	// CodeOverloaded says that the node did not admit the read.
 	CodeOverloaded

@@ -191,6 +191,7 @@ func (m *model) checkAnswer(item *lookup.Item) error {
 type fakeUpstream struct {
 	pausedUntil atomic.Pointer[time.Time]
 	*change.Tail
+	env     *environment.Environment
 	model   *model
 	filter  change.Filter
 	tracker *freshness.Tracker
@@ -436,9 +437,14 @@ func (c *testCluster) startCache(env *environment.Environment) (_ *Cache, stop f
 
 // restartCache gives the cache an empty disk, and returns before it has a stream.
 func (c *testCluster) restartCache(cacheIndex int) {
+	c.restartCacheWith(cacheIndex, func(*environment.Environment) {})
+}
+
+func (c *testCluster) restartCacheWith(cacheIndex int, modifyEnvironment func(*environment.Environment)) {
 	c.stopCaches[cacheIndex]()
 	env := c.NewEnvironment(c.caches[cacheIndex].env.Self.Name)
 	env.Clock = c.model.clock
+	modifyEnvironment(env)
 	c.caches[cacheIndex], c.stopCaches[cacheIndex] = c.startCache(env)
 }
 
@@ -446,6 +452,7 @@ func (c *testCluster) startUpstream(env *environment.Environment, tables ...stri
 	u := &fakeUpstream{
 		Tail: change.NewTail(1, 64<<20), model: c.model, tracker: freshness.NewTracker(1), filter: change.Filter{Slots: keyspace.AllSlots, Tables: tables},
 	}
+	u.env = env
 	u.reader = serving.Reader{Clock: env.Clock, Config: env.Config, FloorTimeout: 100 * time.Millisecond, FindDataset: func([]byte) (serving.Dataset, error) { return u, nil }}
 	publisher := streaming.NewPublisher(env, func(*stream.Request) (stream.Feed, error) {
 		if u.hasOtherDefinition.Load() {

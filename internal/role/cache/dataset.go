@@ -33,6 +33,7 @@ type dataset struct {
 	upstreams atomic.Pointer[upstreamList]
 	budget    atomic.Int64
 	survey    peerSurvey
+	linkShare linkShare
 	// planSignals follows the misses that can change the choice of complete partitions.
 	planSignals   chan struct{}
 	pageFillCount atomic.Int32

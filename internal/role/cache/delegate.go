@@ -83,10 +83,12 @@ func (t *tableRead) readFromPeers(result surveyResult) (isComplete bool) {
 		status, _ := item.Classify(p.cache.env.Clock.Now(), batch.Reserve)
 		return status == freshness.StatusFresh || batch.IsPinned
 	}
+	startedAt := time.Now()
 	p.cache.pool.Read(p.cache.ctx, batch, listItemIndexes(batch), &routing.ReadOptions{
 		Peers: result.peers, RemotePeerCount: result.remotePeerCount, HedgeDelay: forwardHedgeDelay,
 		Timeout: batch.Timeout, MaxReplies: 2, IsFinal: isSufficient,
 	})
+	t.route.dataset.linkShare.recordRead(batch, startedAt)
 	for i := range batch.Items {
 		item := &batch.Items[i]
 		if !holdsOnEveryCache(&item.Answer) && (item.State != lookup.StateAnswered || !isSufficient(item)) {

@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"time"
+
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
@@ -32,7 +34,9 @@ func (t *tableRead) escalateKeys() {
 		if t.requiredIndex > t.progress.Position {
 			ctx, release = d.cancelOnCutOff(ctx)
 		}
+		startedAt := time.Now()
 		p.cache.source.Read(ctx, batch, listItemIndexes(batch))
+		d.linkShare.recordRead(batch, startedAt)
 		release()
 	} else {
 		p.cache.metrics.countFetch(fetchInputs, len(tasks))

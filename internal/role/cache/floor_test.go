@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
 
 func TestFetchForFloorDoesNotRaiseOtherFloors(t *testing.T) {
@@ -116,6 +118,36 @@ func TestFloorOutlastsShortStallUnlessItBlocksReplies(t *testing.T) {
 			time.Sleep(tickInterval)
 			time.AfterFunc(600*time.Millisecond, func() { c.model.setDown(false) })
 			c.requireFresh(0, key, c.model.commitWrite("order:b", "1"))
+		})
+	}
+}
+
+func TestPipelinedFloorOutlastsShortStallOfAnotherShard(t *testing.T) {
+	for _, isStallShared := range []bool{false, true} {
+		runWithTwoShards(t, func(t *testing.T, c *testCluster) {
+			const key = "order:{a}"
+			hostNames := []string{"receiver", "owner"}
+			require.True(t, c.caches[1].layout.Load().holdsKey([]byte(key)))
+			for i, name := range hostNames {
+				c.restartCacheWith(i, func(env *environment.Environment) { env.Endpoint.Network = c.Network.NewHost(name) })
+			}
+			time.Sleep(time.Second)
+			c.requireFresh(0, key, 0)
+			setStalled := func(isStalled bool) {
+				c.source.isCutOff.Store(isStalled)
+				c.Network.SetLinks(append(hostNames, "dialer"), func(from, to string) simnet.Link {
+					return simnet.Link{IsCut: isStalled && from == "dialer" && (to == "owner" || to == "receiver" && isStallShared)}
+				})
+			}
+			setStalled(true)
+			defer time.AfterFunc(600*time.Millisecond, func() { setStalled(false) }).Stop()
+			actual := c.readInPipeline(key, c.model.commitWrite(key, "1"), 0)
+			if isStallShared {
+				require.Equal(t, lookup.CodeFloorNotReached, actual.Code, actual.Reason)
+				require.Less(t, actual.latency, 500*time.Millisecond)
+			} else {
+				require.Equal(t, freshness.StatusFresh, actual.status, actual.Reason)
+			}
 		})
 	}
 }

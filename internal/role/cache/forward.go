@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/client/routing"
@@ -17,6 +18,8 @@ const (
 	// forwardHedgeDelay is above hedgeDelay, so that a cache that hedges a fill is not hedged itself.
 	forwardHedgeDelay = 25 * time.Millisecond
 	maxRemoteCaches   = 2
+	// A stream that has stalled for sharedStallDelay when that of a key's owner is cut off has the same fault.
+	sharedStallDelay = cutOffDelay * 2 / 3
 )
 
 // cacheRoute lists the caches that serve a slot range, the owner first.
@@ -103,7 +106,7 @@ func (p *pendingRead) forwardGroup(route *cacheRoute, items []*lookup.Item, batc
 	// The owner does not see a later request arrive.
 	batch.BlocksReplies = batch.BlocksReplies || p.batch.NextRequest != nil
 	p.cache.pool.Read(p.cache.ctx, batch, listItemIndexes(batch), route.buildOptions(forwardHedgeDelay, batch.Timeout))
-	if batch.BlocksReplies && !p.batch.IsBlocking() && slices.ContainsFunc(batch.Items, lacksFloor) {
+	if batch.BlocksReplies && slices.ContainsFunc(batch.Items, lacksFloor) && !p.blocksStalledCache() {
 		p.forwardUntilBlocking(route, batch)
 	}
 	reserveReply(batch)
@@ -131,7 +134,13 @@ func (r *cacheRoute) buildOptions(hedgeDelay, timeout time.Duration) *routing.Re
 
 func lacksFloor(item lookup.Item) bool { return item.Code == lookup.CodeFloorNotReached }
 
-// forwardUntilBlocking lets the owner wait for its stream until a later request arrives. The outcomes of refused are
+// blocksStalledCache reports whether a later request waits behind the read on a cache whose own stream has stalled.
+// Beside a stream that advances, the owner's stall is no partition of the region.
+func (p *pendingRead) blocksStalledCache() bool {
+	return p.batch.IsBlocking() && p.layout.getBaseDataset().follower.Load().MeasureStall(p.cache.env.Clock.Now()) >= sharedStallDelay
+}
+
+// forwardUntilBlocking lets the owner wait for its stream until blocksStalledCache. The outcomes of refused are
 // replaced only if the owner then decides on every key.
 func (p *pendingRead) forwardUntilBlocking(route *cacheRoute, refused *lookup.Batch) {
 	batch := &lookup.Batch{RequestHeader: refused.RequestHeader}
@@ -140,15 +149,21 @@ func (p *pendingRead) forwardUntilBlocking(route *cacheRoute, refused *lookup.Ba
 		batch.AddRepeatedKey(&refused.Items[i], refused.Items[i].Floor)
 	}
 	ctx, cancel := context.WithCancel(p.cache.ctx)
-	defer cancel()
-	go func(nextRequest <-chan struct{}) {
-		select {
-		case <-nextRequest:
-			cancel()
-		case <-ctx.Done():
+	var review sync.WaitGroup
+	review.Go(func() {
+		defer cancel()
+		for nextRequest := p.batch.NextRequest; ctx.Err() == nil && !p.blocksStalledCache(); {
+			select {
+			case <-nextRequest:
+				nextRequest = nil
+			case <-time.After(reviewInterval):
+			case <-ctx.Done():
+			}
 		}
-	}(p.batch.NextRequest)
+	})
 	p.cache.pool.Read(ctx, batch, listItemIndexes(batch), route.buildOptions(batch.Timeout, batch.Timeout))
+	cancel()
+	review.Wait()
 	for i := range batch.Items {
 		if item := &batch.Items[i]; item.State != lookup.StateAnswered && !holdsOnEveryCache(&item.Answer) {
 			return

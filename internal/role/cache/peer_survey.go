@@ -96,6 +96,11 @@ func (d *dataset) watchLag() {
 
 // surveyPeers returns once the stream is current.
 func (d *dataset) surveyPeers() {
+	var adjustment sync.WaitGroup
+	defer adjustment.Wait()
+	ctx, cancel := context.WithCancel(d.ctx)
+	defer cancel()
+	adjustment.Go(func() { d.adjustLinkShare(ctx) })
 	nodeClock, delay := d.cache.env.Clock, time.Duration(0)
 	var earliestEndAt, expiresAt clock.Time
 	for now := nodeClock.Now(); d.computeLagMargin(now) < 0; now = nodeClock.Now() {
@@ -166,6 +171,7 @@ func (d *dataset) pollPeers() (result surveyResult) {
 		}
 		if result.peers = append(result.peers, peer); nodes[i].Region != current.self.Region {
 			result.remotePeerCount++
+			d.linkShare.recordRemotePeer()
 		}
 	}
 	return result

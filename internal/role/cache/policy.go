@@ -76,6 +76,9 @@ func (s *tableState) applyPolicy(batch *lookup.Batch, item *lookup.Item, cause f
 		}
 		return
 	}
+	if !cause.code.IsFinal() && s.isLinkLimited() {
+		cause = failure{lookup.CodeNoToken, reasonCongestedLink}
+	}
 	next := refusal{moment: item.Moment, cause: cause, outcome: s.refusal.outcome}
 	if item.State != lookup.StateAnswered {
 		next.moment = s.progress.Newest.Moment

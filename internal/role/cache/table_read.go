@@ -88,6 +88,11 @@ func (t *tableRead) takeAction() {
 	d.store.Lock()
 	t.load(p.layout, t.route, p.batch, p.cache.env.Clock.Now())
 	next := t.planAction(p.layout, t.observeKeys(), &t.cause)
+	if t.yieldsToStream(next) {
+		// A local fill can still give a degraded answer.
+		t.hasDelegated, t.hasEscalated = true, true
+		next = t.planAction(p.layout, t.observeKeys(), &t.cause)
+	}
 	if next == actionFill && t.isRange {
 		d.store.Unlock()
 		p.cache.startWork(t.fillPage)

@@ -161,6 +161,7 @@ func (d *dataset) hasLogAfter(position freshness.CommitIndex, maxBytes int) bool
 
 // ApplySegment implements stream.Sink.
 func (s *restoringSink) ApplySegment(segment change.Segment) error {
+	s.dataset.linkShare.streamedBytes.Add(int64(len(segment.Changes)))
 	if s.dataset.streamedBytes.Add(int64(len(segment.Changes))); s.reader == nil {
 		return s.Sink.ApplySegment(segment)
 	}

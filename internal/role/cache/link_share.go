@@ -1,0 +1,157 @@
+package cache
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/stream"
+)
+
+const (
+	shareInterval = time.Second
+	// A delegation or an escalation is late after lateReadLatency, when a Go client no longer waits for a retry.
+	lateReadLatency = 450 * time.Millisecond
+	// An interval is congested if at least minLateCount reads, and 1/lateShareDivisor of all, were late.
+	minLateCount, lateShareDivisor = 2, 10
+	// Reads whose values are below 1/streamBytesDivisor of the stream's bytes are not what delays it.
+	streamBytesDivisor = 8
+	// A congested interval divides the admitted share by shareDivisor. One in which the stream catches up multiplies
+	// it by shareFactor, as timely reads do after shareHoldDuration: a stream needs seconds for its first large frames.
+	shareHoldDuration                           = 15 * time.Second
+	shareDivisor, shareFactor, minAdmittedShare = 16, 1.5, 1.0 / 32
+	// A stream catches up if its age falls by minAgeGain in an interval.
+	minAgeGain = shareInterval / 2
+	// Without a current cache in another region, the lag can be that of the source or of a partition. The share then
+	// stops falling after maxOnsetSilence, and the limit ends after maxPeerSilence.
+	maxOnsetSilence, maxPeerSilence = 3 * time.Second, 10 * time.Second
+	// maxOwnLag is what a cache may add to the age of its upstream without being the cause of its lag.
+	maxOwnLag = 200 * time.Millisecond
+)
+
+const reasonCongestedLink = "the link to this region is congested, and its stream must catch up first"
+
+// linkShare makes the reads of a dataset that is past their budget yield the region's link to the stream. Their replies
+// use many connections and the stream one, so they would otherwise keep it behind, and time out themselves.
+// The refusal is final, because a client's retry in another region would use the same link (journal/recovery-load.md).
+type linkShare struct {
+	streamedBytes atomic.Int64
+	// isLimited says that refusedShare is above zero.
+	isLimited atomic.Bool
+
+	mutex        sync.Mutex
+	refusedShare float64
+	// peerSeenAt is when the survey last found a current cache in another region.
+	peerSeenAt time.Time
+	// These count the reads that have ended in the current interval.
+	readCount, lateCount int
+	// meanReplyBytes is the moving average of the answered reads, or zero before the first.
+	meanReplyBytes int
+}
+
+func (s *linkShare) admitRead() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return rand.Float64() >= s.refusedShare
+}
+
+func (s *linkShare) recordRemotePeer() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.peerSeenAt = time.Now()
+}
+
+// recordRead follows a delegation or an escalation.
+func (s *linkShare) recordRead(batch *lookup.Batch, startedAt time.Time) {
+	replyBytes, isLate := 0, time.Since(startedAt) >= lateReadLatency
+	for i := range batch.Items {
+		if item := &batch.Items[i]; item.State == lookup.StateAnswered {
+			replyBytes += len(item.Key) + len(item.Value)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if replyBytes > 0 {
+		s.meanReplyBytes += (replyBytes - s.meanReplyBytes + 7) / 8
+	}
+	if isLate {
+		s.lateCount++
+	}
+	if isLate || replyBytes > 0 {
+		s.readCount++
+	}
+}
+
+// endInterval reports whether the interval's reads were late and large enough to delay the stream, or else timely.
+func (s *linkShare) endInterval() (isCongested, isTimely bool, peerSilence time.Duration) {
+	streamedBytes := int(s.streamedBytes.Swap(0))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isSmall := s.meanReplyBytes > 0 && s.readCount*s.meanReplyBytes < streamedBytes/streamBytesDivisor
+	isCongested = !isSmall && s.lateCount >= max(minLateCount, s.readCount/lateShareDivisor)
+	isTimely = s.readCount > 0 && (isSmall || s.lateCount*lateShareDivisor < s.readCount)
+	s.readCount, s.lateCount = 0, 0
+	return isCongested, isTimely, time.Since(s.peerSeenAt)
+}
+
+func (s *linkShare) scaleAdmittedShare(factor float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.refusedShare = 1 - min(1, max(minAdmittedShare, (1-s.refusedShare)*factor))
+	s.isLimited.Store(s.refusedShare > 0)
+}
+
+// adjustLinkShare runs while the stream lags, and admits every read again when ctx ends.
+func (d *dataset) adjustLinkShare(ctx context.Context) {
+	share := &d.linkShare
+	defer share.scaleAdmittedShare(math.Inf(1))
+	share.endInterval()
+	var congestedAt time.Time
+	for previousAge := d.measureAge(); watch.Sleep(ctx, shareInterval); {
+		age := d.measureAge()
+		switch isCongested, isTimely, peerSilence := share.endInterval(); {
+		case peerSilence >= maxPeerSilence:
+			share.scaleAdmittedShare(math.Inf(1))
+		case isTimely && time.Since(congestedAt) >= shareHoldDuration || previousAge-age >= minAgeGain:
+			share.scaleAdmittedShare(shareFactor)
+		case isCongested && peerSilence < maxOnsetSilence && d.isLagFromOutsideRegion(ctx):
+			share.scaleAdmittedShare(1.0 / shareDivisor)
+			congestedAt = time.Now()
+		}
+		previousAge = age
+	}
+}
+
+func (d *dataset) measureAge() time.Duration {
+	return d.rows.Tracker.Load().GetNominalMoment().ComputeAge(d.cache.env.Clock.Now())
+}
+
+// isLagFromOutsideRegion is false if this cache or its upstream is slow. Another region then serves their reads best.
+func (d *dataset) isLagFromOutsideRegion(ctx context.Context) bool {
+	peers, nodeClock := d.upstreams.Load().peers, d.cache.env.Clock
+	if len(peers) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status, err := stream.FetchStatus(ctx, nodeClock, peers[0], &d.request)
+	return err == nil && status.IsPrompt() && status.Moment != freshness.UnknownMoment &&
+		d.measureAge()-status.Moment.ComputeAge(nodeClock.Now()) <= maxOwnLag
+}
+
+// isLinkLimited reports whether the read is past its budget while the linkShare refuses some such reads.
+func (s *tableState) isLinkLimited() bool {
+	return s.route.dataset.linkShare.isLimited.Load() && !s.isOnTarget(s.progress.Newest.Moment)
+}
+
+// yieldsToStream reports whether t must omit the action next. It draws once for each read.
+func (t *tableRead) yieldsToStream(next action) bool {
+	return (next == actionDelegate || next == actionEscalate) && !t.hasDelegated && t.isLinkLimited() &&
+		!t.route.dataset.linkShare.admitRead()
+}
