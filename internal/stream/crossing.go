@@ -16,7 +16,7 @@ const (
 	// maxRelayDelay bounds what a relay, with the path from it, adds to the age. It is half the lowest lag threshold.
 	maxRelayDelay = 200 * time.Millisecond
 	// A gateway is no relay once its position has stood for relayTimeout while another region was the better choice.
-	// Any other relay may wait that long for a gateway itself, and has twice the time, as all have during a backoff.
+	// Any other relay may wait that long for a gateway itself, and has twice the time.
 	relayTimeout = 750 * time.Millisecond
 	// The link counts as saturated if a backlog at an upstream of another region has not halved within backlogTimeout.
 	backlogTimeout = 2 * time.Second
@@ -106,7 +106,10 @@ func (s *selector) mayRelay(o *observation) bool {
 
 func (s *selector) hasStalled(o *observation) bool {
 	timeout, observedAt := 2*relayTimeout, o.repliedAt
-	if o.Node.Role == topology.RoleGateway && !s.isInBackoff() {
+	if s.isInBackoff() {
+		// On a saturated link one frame takes seconds, and each further crossing would prolong that.
+		timeout = s.crossingBackoff / 2
+	} else if o.Node.Role == topology.RoleGateway {
 		timeout = relayTimeout
 	}
 	if o == s.current {

@@ -22,11 +22,11 @@ const (
 	minLateCount, lateShareDivisor = 2, 10
 	// Reads whose values are below 1/streamBytesDivisor of the stream's bytes are not what delays it.
 	streamBytesDivisor = 8
-	// A congested interval divides the admitted share by shareDivisor. One in which the stream catches up multiplies
-	// it by shareFactor, as timely reads do after shareHoldDuration: a stream needs seconds for its first large frames.
+	// A congested interval divides the admitted share by shareDivisor. One with timely reads multiplies it by
+	// shareFactor, but only after shareHoldDuration, because reads are timely long before the stream has recovered.
 	shareHoldDuration                           = 15 * time.Second
 	shareDivisor, shareFactor, minAdmittedShare = 16, 1.5, 1.0 / 32
-	// A stream catches up if its age falls by minAgeGain in an interval.
+	// The share does not fall in an interval in which the age of the stream falls by minAgeGain.
 	minAgeGain = shareInterval / 2
 	// Without a current cache in another region, the lag can be that of the source or of a partition. The share then
 	// stops falling after maxOnsetSilence, and the limit ends after maxPeerSilence.
@@ -118,9 +118,9 @@ func (d *dataset) adjustLinkShare(ctx context.Context) {
 		switch isCongested, isTimely, peerSilence := share.endInterval(); {
 		case peerSilence >= maxPeerSilence:
 			share.scaleAdmittedShare(math.Inf(1))
-		case isTimely && time.Since(congestedAt) >= shareHoldDuration || previousAge-age >= minAgeGain:
+		case isTimely && time.Since(congestedAt) >= shareHoldDuration:
 			share.scaleAdmittedShare(shareFactor)
-		case isCongested && peerSilence < maxOnsetSilence && d.isLagFromOutsideRegion(ctx):
+		case isCongested && previousAge-age < minAgeGain && peerSilence < maxOnsetSilence && d.isLagFromOutsideRegion(ctx):
 			share.scaleAdmittedShare(1.0 / shareDivisor)
 			congestedAt = time.Now()
 		}

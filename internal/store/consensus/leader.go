@@ -56,9 +56,10 @@ type followerState struct {
 	// appendTick is when the last append was sent.
 	appendTick int
 	sentCommit uint64
-	// The last entries were sent after entriesIndex, and are not repeated before repeatTick.
-	entriesIndex uint64
-	repeatTick   int
+	// The last entries were sent after entriesIndex, and are not repeated before repeatTick, or while awaitsResponse.
+	entriesIndex   uint64
+	repeatTick     int
+	awaitsResponse bool
 	// These are from its last heartbeat response.
 	schedulingDelay, bulkPause                   time.Duration
 	peakLagTicks, clientCount                    int
@@ -89,6 +90,7 @@ func (n *Node) attachTrust(response *raftpb.Message) {
 
 func (n *Node) observeFollowerMessage(message *raftpb.Message) {
 	follower := n.getFollower(message.GetFrom())
+	follower.awaitsResponse = follower.awaitsResponse && message.GetType() != raftpb.MsgAppResp
 	follower.responsiveEndTick, follower.isTrusted = n.tickCount+responsiveTicks, message.GetVote() == trustedMark
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		follower.recordLoad(message)
@@ -115,10 +117,11 @@ func (n *Node) admitAppend(message *raftpb.Message) bool {
 func (n *Node) stripRepeatedProbe(message *raftpb.Message, follower *followerState) {
 	switch {
 	case len(message.GetEntries()) == 0:
-	case message.GetIndex() == follower.entriesIndex && n.tickCount < follower.repeatTick && n.getProgress(message.GetTo()).State == tracker.StateProbe:
+	case message.GetIndex() == follower.entriesIndex && (n.tickCount < follower.repeatTick || follower.awaitsResponse) &&
+		n.getProgress(message.GetTo()).State == tracker.StateProbe:
 		message.Entries = nil
 	default:
-		follower.entriesIndex, follower.repeatTick = message.GetIndex(), n.tickCount+responsiveTicks
+		follower.entriesIndex, follower.repeatTick, follower.awaitsResponse = message.GetIndex(), n.tickCount+responsiveTicks, true
 	}
 }
 

@@ -375,7 +375,7 @@ func TestRepeatedProbeHasNoEntries(t *testing.T) {
 		c.commit("unreachable")
 		time.Sleep(2 * responsiveTicks * tickInterval)
 		var entryCounts []int
-		require.NoError(c.T, process.callLoop(func() error {
+		sendProbes := func() error {
 			for range 3 {
 				probe := &raftpb.Message{To: new(computeMemberID(stopped.name)), Index: new(uint64(1)), Entries: []*raftpb.Entry{{}}}
 				if process.admitAppend(probe) {
@@ -383,8 +383,13 @@ func TestRepeatedProbeHasNoEntries(t *testing.T) {
 				}
 			}
 			return nil
-		}))
+		}
+		require.NoError(c.T, process.callLoop(sendProbes))
 		require.Equal(c.T, []int{1, 0, 0}, entryCounts)
+		// On a slow link, the first probe is still on its way.
+		time.Sleep(2 * responsiveTicks * tickInterval)
+		require.NoError(c.T, process.callLoop(sendProbes))
+		require.Equal(c.T, []int{1, 0, 0, 0, 0, 0}, entryCounts)
 		c.start(stopped)
 		c.waitForConvergence(c.members...)
 	})
