@@ -88,10 +88,17 @@ The cache knows that, and every caller passes through it: a final refusal ends a
 | Limit while reads are late and the stream advances | 28 s or more | 140 to 400 |
 | Also without an advance; every refusal is final; end 3 s after the last current remote cache | 28 s | 50 to 400 |
 | End only after 10 s, and raise the share after timely reads | 22 s | 10 to 90 |
-| **Raise it when the stream gains, and otherwise only after 15 s** | current after about 8 s | 10 |
+| Raise it when the stream gains, and otherwise only after 15 s | current after about 8 s, but 2 runs of the script still failed | 10 |
+| **Raise it only after 15 s, with the two changes below** | current after 8 to 16 s | under 10 |
 
 The wrong guesses: a stream behind a congested link delivers nothing for many seconds, because its frames are large. The survey's probes time out behind the delegated replies, so their failure is no partition.
 And reads are timely again long before the stream has recovered.
 
-With the last rule the region was current within 8 s with `policy: refuse`, with a queue of 20 ms, and with 220 or 1,500 reads a second, and within 13 s with a queue of 1 s or `policy: degrade`. With 20 reads a second it took under 4 s, without the rule.
+With the rule before the last, the region was current within 8 s with `policy: refuse`, with a queue of 20 ms, and with 220 or 1,500 reads a second, and within 13 s with a queue of 1 s or `policy: degrade`. With 20 reads a second it took under 4 s, without the rule.
+A share that rose with the stream's gain saturated the link again before the region was current. And with 97% of the reads refused, two other senders could still fill the link for over 40 s:
+
+- The leader repeated a [probe's 1 MiB of entries](bugs/repeated-probe-delays-catch-up.md) every second. The member received 670 KB/s for 20 s, and its position stood.
+- While a relay's position stood for 1.5 s, every gateway, replica and cache crossed regions, returned after a second with part of a frame, and crossed again. A backoff did not prevent that.
+  It now keeps a node on such a relay for half of its duration, 5 to 20 s, unless the relay is silent. After an outage of 7 s the crossings fell from 25 to 12, and the region was current after 8 s instead of over 20 s.
+
 Reads of an overloaded cache or replica are exempt, because another region serves them best. So are reads that are small beside the stream. Fills and forwards to other regions, and reads that only have a high floor, are not limited.

@@ -41,4 +41,5 @@ Never leaving a local gateway that sends frames was not built: it keeps a region
 - While a region's gateways are down, its caches follow a replica. That adds the replica's apply time to their age, and their streams to its load.
 - While its member is down, a region's second gateway follows the first.
 - A relay that stands still without reporting a cause is left 0.75 or 1.5 s later than before.
+- During a backoff, such a relay is left only after 5 to 20 s ([why](recovery-load.md#reads-of-a-lagging-region)).
 - Gateways whose own paths to every upstream are slow, but deliver, look like a slow link. Their subscribers stay with them.

@@ -3,7 +3,7 @@
 - **Found by:** an independent test (model-labelled).
 - **Trigger:** the link into r3 carries 1 MB/s and is 20% used. 20 Go clients in r3 read 600 values of 4 KB a second (2.4 MB/s, all local) on a path with `budget: 2s` and `policy: escalate`. The link drops every packet for 5 s.
 - **How it showed:** the link was then offered 1.4 to 1.7 times its rate. The caches aged by about a second each second, and 3 to 7% of reads were fresh, for as long as it was measured (up to 50 s).
-- **Cause:** past the budget, caches delegated and escalated, and clients retried in other regions. Those replies used about 80 connections, and left the stream less than the rate of writes.
-- **Fix:** a cache whose remote reads are late, while its region falls behind, admits few of them, and its refusals are final ([design and figures](../recovery-load.md#reads-of-a-lagging-region)).
-- **Test:** `link_share_test.go` in `internal/role/cache`. It shows that the reads leave the link, but its network has no TCP, so it does not show the collapse itself.
+- **Cause:** past the budget, caches delegated and escalated, and clients retried in other regions. Those replies used about 80 connections, and left the stream less than the rate of writes. Repeated Raft probes and repeated crossings of streams took the rest.
+- **Fix:** a cache whose remote reads are late, while its region falls behind, admits few of them, and its refusals are final ([design and figures](../recovery-load.md#reads-of-a-lagging-region)). Neither a probe nor a failed crossing is repeated at once.
+- **Test:** `link_share_test.go` in `internal/role/cache`, `TestRepeatedProbeHasNoEntries` and `TestFailedCrossingIsNotRepeatedWhileRelayAwaitsLargeFrame`. Each shows one rule. They have no TCP, so none shows the collapse itself.
 - **Cost:** until the region is current, about 97% of the reads past their budget are refused, also where the link could carry a third of them. A cache that mistakes slow remote caches for a congested link refuses such reads until its stream is current, or for up to 24 s after the last late ones.
