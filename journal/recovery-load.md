@@ -89,7 +89,7 @@ The cache knows that, and every caller passes through it: a final refusal ends a
 | Also without an advance; every refusal is final; end 3 s after the last current remote cache | 28 s | 50 to 400 |
 | End only after 10 s, and raise the share after timely reads | 22 s | 10 to 90 |
 | Raise it when the stream gains, and otherwise only after 15 s | current after about 8 s, but 2 runs of the script still failed | 10 |
-| **Raise it only after 15 s, with the two changes below** | current after 8 to 16 s | under 10 |
+| **Raise it only after 15 s, with the two changes below** | current after 10 s at most | under 10 |
 
 The wrong guesses: a stream behind a congested link delivers nothing for many seconds, because its frames are large. The survey's probes time out behind the delegated replies, so their failure is no partition.
 And reads are timely again long before the stream has recovered.

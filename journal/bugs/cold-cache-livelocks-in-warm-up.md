@@ -6,4 +6,5 @@
 - **Fix:** the queue is indexed by partition, so a load resumes exactly its own reads and nothing scans. Every iteration releases all reads that are due, and the queue closes at the warm-up's timeout of 30 s at the latest, or with the cache. Releasing all reads at the end of the warm-up was worse: on a starved replica it refused 0.5 to 8% of two seconds' reads in 10 of 11 runs, against none in 4. The limit rises by one for each fill that takes at most 5 ms more than a round trip, and halves after any other. The script then had 100% fresh replies from the second second on.
 - **Test:** `TestWarmQueueClosesUnderLastingLoad` and `TestIdleDistantReplicasTakeMoreFillsDuringWarmup` in `internal/role/cache`. A scan takes no virtual time, so they show the queue that never closed and the needless waits, but not the livelock itself.
 - **Cost:** two small allocations for each postponed read.
-- **Still open:** at a load average of about 160 on 32 cores, the script's reads were 0% fresh until its load ended, also with the build that had passed on quiet cores. The cache then answered again. So a cold cache that is short of processor time does not recover under that load.
+- **On starved cores:** at a load average of about 160 on 32 cores, one run was 0% fresh until its load ended. That did not repeat, so the script is removed. With the whole cluster and its load on three cores, or on one, all reads were fresh from the second second on.
+  On a quarter of a core, where as few as 43% were fresh before the restart too, the cache gave no timely reply for 7 s, and was fresh again after 12 s under the same load (one run each).

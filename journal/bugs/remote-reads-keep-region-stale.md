@@ -1,4 +1,4 @@
-# A lagging region's reads saturated its link, and it never caught up
+# A lagging region's reads saturated its link, and it never caught up (narrowed)
 
 - **Found by:** an independent test (model-labelled).
 - **Trigger:** the link into r3 carries 1 MB/s and is 20% used. 20 Go clients in r3 read 600 values of 4 KB a second (2.4 MB/s, all local) on a path with `budget: 2s` and `policy: escalate`. The link drops every packet for 5 s.
@@ -7,3 +7,4 @@
 - **Fix:** a cache whose remote reads are late, while its region falls behind, admits few of them, and its refusals are final ([design and figures](../recovery-load.md#reads-of-a-lagging-region)). Neither a probe nor a failed crossing is repeated at once.
 - **Test:** `link_share_test.go` in `internal/role/cache`, `TestRepeatedProbeHasNoEntries` and `TestFailedCrossingIsNotRepeatedWhileRelayAwaitsLargeFrame`. Each shows one rule. They have no TCP, so none shows the collapse itself.
 - **Cost:** until the region is current, about 97% of the reads past their budget are refused, also where the link could carry a third of them. A cache that mistakes slow remote caches for a congested link refuses such reads until its stream is current, or for up to 24 s after the last late ones.
+- **Still open:** after the outage of 5 s, the region was current within 10 s in 4 of 4 runs. After one of 14 s it took about 18 s, and the link was half idle for 8 of them. On saturated cores that took about 30 s, and the region then fell behind again. The script now has that outage.
