@@ -32,6 +32,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [delegation](delegation.md): A lagging cache passes reads to a current one.
 - [fill-leases](fill-leases.md): **Superseded** by [read-path-redesign](read-path-redesign.md). Leases guarded fills against concurrent writes.
 - [event-loop](event-loop.md): **Superseded** by [short-read-path](short-read-path.md). The first event loops were built and removed.
+- [watch-progress-and-memory](watch-progress-and-memory.md): A watch progresses beside a lagging feed, and all that it holds is charged.
 
 ## Streams and escalation
 
@@ -91,6 +92,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [raft-log-storage](raft-log-storage.md): The Raft log is in segment files.
 - [snapshot-convergence](snapshot-convergence.md): A snapshot carries the later entries, so it can outlast the log.
 - [waiting-for-replicas](waiting-for-replicas.md): A rebooted majority asks half of the replicas before it serves.
+- [caught-up-members](caught-up-members.md): One test of a member's lag decides hand-over, election, removal and readiness.
 
 ## Storage, loads and backups
 
@@ -101,6 +103,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [import-quoting](import-quoting.md): The meaning of quotes is decided once, from the whole file.
 - [backup](backup.md): A backup is the rows at one index, and a restore makes a new cluster.
 - [restore-in-place-of-init](restore-in-place-of-init.md): A restore takes the place of `source init`, so no key is ever falsely absent.
+- [disk-space](disk-space.md): A store stays within twice its rows.
 
 ## Views
 
@@ -113,6 +116,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [view-failures](view-failures.md): A failed row is a contribution, which refuses whatever depends on it.
 - [view-isolation](view-isolation.md): Reads use a clone of the view during a large change.
 - [view-speed](view-speed.md): Five passes over a builder's processor time and memory.
+- [view-memory-shares](view-memory-shares.md): A builder's views share its memory in any order.
 
 ## PostgreSQL
 
@@ -182,6 +186,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [limits-without-a-fix](limits-without-a-fix.md): Which limits have two executions that a node cannot tell apart.
 - [bugs](bugs): One file for each bug, named like its script, with its cause, fix, test and cost.
 - [explicit-init-and-resume.diff](explicit-init-and-resume.diff): The changed set-up of the independent reproductions.
+- [contradictions-in-the-manual](contradictions-in-the-manual.md): The outcome of each contradiction and dropped promise in the manual of 681ca51c.
 
 ## Details and earlier figures
 

@@ -7,7 +7,7 @@
   That age shows that the cache made the reply after the change. It shows in every run, and also on 681ca51c. Reads that are sent after the change, behind the same backlog, are right.
 - **Cause:** a queued job keeps the answers of its first lookup, with their `Limits`. `needsRepeat` and `IsOutdated` (internal/frontend/resp/repeat.go, internal/frontend/service/repeat.go) classify them by those limits, and never compare `job.Catalog` with the current one.
   The queue holds up to 16 MiB of values for as long as the client keeps accepting output. `ComputeExpiry` gives output that is already made the old budget too.
-- **Fix:** before a queued job is encoded under a later configuration, each answer with another definition or looser limits becomes pending, and is repeated. A view's key takes the new definition if that needs no other access or floor. Otherwise it is refused, as is a page.
+- **Fix:** before a queued job is encoded under a later configuration, each answer takes the new limits. One whose status or definition changes is repeated. To repeat every answer with looser limits refused pages whose deadline had passed. A view's key takes the new definition if that needs no other access or floor. Otherwise it is refused, as is a page.
 - **Open:** output that was encoded before the change, and waits in the socket, keeps its old expiry. A lease on it would reset every slow reader of a long budget.
 - **Cost:** one comparison of pointers for each job.
 - **Test:** `TestQueuedReadFollowsALaterConfiguration`.

@@ -90,7 +90,10 @@ func TestQueuedReadFollowsALaterConfiguration(t *testing.T) {
 			require.NoError(t, err)
 			f.env.Config.Store(cfg)
 		}
-		for _, next := range []struct{ budget, field, key string }{{"5s", "a", "order:a"}, {"10m", "b", "copy:a"}} {
+		for _, next := range []struct{ budget, field, key, expected string }{
+			{"1s", "a", "order:a", `^\[fresh new `}, {"10m", "b", "copy:a", `^\[fresh new `},
+			{"5s", "a", "order:a", `^\[fresh old .* 3\d{3}\]$`},
+		} {
 			applyConfig("10m", "a")
 			f.cache.SetRows(next.key, "old")
 			f.cache.SetBehavior(fakecache.Behavior{GetCommitDelay: delayCommits(time.Second)})
@@ -98,7 +101,7 @@ func TestQueuedReadFollowsALaterConfiguration(t *testing.T) {
 			synctest.Wait()
 			applyConfig(next.budget, next.field)
 			f.cache.SetRows(next.key, "new")
-			require.Regexp(t, `^\[fresh new `, c.readReplies(2)[1], "%+v", next)
+			require.Regexp(t, next.expected, c.readReplies(2)[1], "%+v", next)
 		}
 	})
 }

@@ -51,20 +51,27 @@ func (s *Service) rebindItems(read *Read) (hasPendingItem bool) {
 	return hasPendingItem
 }
 
-// ReopenOutdatedItems makes pending the answers of a queued read whose definition or limits a later configuration has
-// replaced. One that the new definition cannot replace keeps the old one, for which its repeat is refused.
+// ReopenOutdatedItems gives the answers of a queued read the limits of a later configuration, and makes pending those
+// whose status or definition that changes. One that the new definition cannot replace keeps the old one, for which its
+// repeat is refused.
 func (s *Service) ReopenOutdatedItems(read *Read) {
 	if read.checkedConfig == s.Env.Config.Load() {
 		return
 	}
 	current := s.LoadCatalog()
 	read.checkedConfig = current.config
+	now := s.Env.Clock.Now()
 	for i := range read.Batch.Items {
 		item := &read.Batch.Items[i]
 		table, err := current.findTable(item.Key)
-		if item.State != lookup.StateAnswered || err == nil && table.definitionID == item.DefinitionID &&
-			item.Limits.Intersect(table.definition.Path.Limits) == item.Limits {
+		if item.State != lookup.StateAnswered {
 			continue
+		} else if err == nil && table.definitionID == item.DefinitionID {
+			earlierStatus, _ := item.Classify(now, read.Batch.Reserve)
+			item.Limits = item.Limits.Intersect(table.definition.Path.Limits)
+			if status, _ := item.Classify(now, read.Batch.Reserve); status == earlierStatus {
+				continue
+			}
 		}
 		if item.Answer = (lookup.Answer{}); !read.Batch.Range.IsSet() && current.findReplacement(read.Catalog, item.Key) != nil {
 			item.DefinitionID = table.definitionID
