@@ -2,6 +2,7 @@ package viewlang
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
@@ -33,10 +34,25 @@ func (d *Definition) findMatchFailure(key []byte) error {
 	if d.refusal != nil || !d.RejectsCutKeyParts || !d.from.dividesParts() {
 		return d.refusal
 	}
-	if _, isCut := keyformat.CutStandInSuffix(aliasString(key)); isCut {
+	if _, isCut := keyformat.CutStandInSuffix(aliasString(key)); isCut && d.from.needsCutText(aliasString(key)) {
 		return cutPartError{}
 	}
 	return nil
+}
+
+// needsCutText reports whether the match of p can depend on the text that standInKey lacks.
+func (p *keyPattern) needsCutText(standInKey string) bool {
+	if p.layout == nil || p.layout.isAmbiguous {
+		return true
+	}
+	parts, isSplit := p.layout.splitKey(nil, standInKey)
+	return !isSplit || slices.ContainsFunc(p.segments, func(s segment) bool {
+		if s.pieces == nil {
+			return false
+		}
+		keptText, isCut := keyformat.CutStandInSuffix(parts[s.partIndex])
+		return isCut && (len(s.pieces) > 1 || strings.HasPrefix(s.pieces[0], keptText))
+	})
 }
 
 // canBeCut reports whether a key part of type t can be long enough for a stand-in to cut it.

@@ -52,3 +52,32 @@ views:
 	h.writeRows(t, 3, standIn, "")
 	require.Equal(t, `{"n":1}`, h.readRow("divided:{1}:txt"))
 }
+
+func TestStandInFailsNoRowThatItsKnownColumnsExclude(t *testing.T) {
+	previous := parseWithColumns(t, map[string]string{"owner": "integer", "directory": "text", "name": "text"}, `
+paths: {all: {tables: [file, constant, divided], budget: 2s, policy: refuse}}
+postgres: {tables: [{from: files, key: "file:{owner}:directory:name"}]}
+views:
+  constant: {from: "file:{<o>}:a.txt:<n>", key: "constant:{<o>}", aggregate: {n: count()}}
+  divided: {from: "file:{<o>}:<stem>.<extension>:<n>", key: "divided:{<o>}", aggregate: {n: count()}}
+`)
+	current := previous.Recompile(config.Typing{Tables: previous.Typing.Tables, HasCanonicalText: true})
+	formatStandIn := func(prefix, suffix string) string {
+		return string(keyformat.FindStandInPrefix(current.Postgres.Tables[0].KeyLiterals, []byte(prefix+strings.Repeat("x", 1500)))) +
+			strings.Repeat("0", 2*keyformat.StandInHashBytes) + suffix
+	}
+	for _, name := range []string{"constant", "divided"} {
+		h := newHarness(current.FindTable([]byte(name)).View, keyspace.AllSlots)
+		h.writeRows(t, 2, "file:{1}:a.txt:a", `{"owner":1}`,
+			formatStandIn("file:{1}:other:", ""), baseFailure, formatStandIn("file:{2}:a.txt:", ""), baseFailure)
+		require.Equal(t, `{"n":1}`, h.readRow(name+":{1}"), "view=%s", name)
+		h.requireFailure(t, name+":{2}", "row")
+
+		h.writeRows(t, 3, formatStandIn("file:{1}:", ":a"), baseFailure)
+		if name == "constant" {
+			require.Equal(t, `{"n":1}`, h.readRow(name+":{1}"))
+		} else {
+			h.requireFailure(t, name+":{1}", "row")
+		}
+	}
+}
