@@ -18,6 +18,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +30,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/replication/streaming"
-	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -44,7 +44,8 @@ type Builder struct {
 	// standbyWorkers is replaced as a whole. It can briefly share one with workers.
 	standbyWorkers atomic.Pointer[[]*worker]
 	preparations   chan preparation
-	inputBuffer    stream.SharedBuffer
+	// inputBuffers holds the results of getInputBuffer.
+	inputBuffers sync.Map
 	// maxResidentBytes is the size from which a view may move to disk although memory is free.
 	maxResidentBytes int
 }
@@ -54,7 +55,7 @@ func New(env *environment.Environment) (*Builder, error) {
 	b := &Builder{
 		env: env, directory: env.FileSystem.PathJoin(env.DataDirectory, "views"), evictions: make(chan eviction, 1),
 		pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), preparations: make(chan preparation),
-		maxResidentBytes: defaultMaxResidentBytes, inputBuffer: stream.SharedBuffer{MaxBytes: maxInputBytes},
+		maxResidentBytes: defaultMaxResidentBytes,
 	}
 	env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_view_max_memory_bytes", Help: "builder.max_memory, for all views of the node.",

@@ -272,3 +272,11 @@ func TestAppliedSegmentIsNotRetained(t *testing.T) {
 		runtime.KeepAlive(d)
 	}
 }
+
+func TestOnlyViewsOfOnePathAndInputShareABuffer(t *testing.T) {
+	var b Builder
+	buffer := b.getInputBuffer("items", []string{"item", "store"})
+	require.Same(t, buffer, b.getInputBuffer("items", []string{"store", "item"}))
+	require.NotSame(t, buffer, b.getInputBuffer("items", []string{"order"}))
+	require.NotSame(t, buffer, b.getInputBuffer("orders", []string{"item", "store"}))
+}

@@ -35,7 +35,7 @@ const (
 	shrinkPollInterval = 10 * time.Millisecond
 )
 
-// maxInputBytes bounds the changes that all views together have received and not applied.
+// maxInputBytes bounds the changes that the views of one getInputBuffer have received and not applied.
 const maxInputBytes = 128 << 20
 
 // minRecentBytes lets the subscribers and the log of a view continue while the rows fill the limit.

@@ -3,6 +3,8 @@ package view
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,10 +90,18 @@ func (w *worker) followStream(ctx context.Context, sink stream.Sink, tracker *fr
 	follower := streaming.NewFollower(w.builder.env, w.builder.pool, stream.FollowerOptions{
 		Request:        stream.Request{Dataset: stream.BaseDataset, Filter: filter, Reset: stream.ResetToSnapshot},
 		ListCandidates: w.listCandidates, GetBudget: w.getBudget, Sink: sink, Tracker: tracker,
-		SharedBuffer: &w.builder.inputBuffer,
+		SharedBuffer: w.builder.getInputBuffer(w.path.Load().Name, filter.Tables),
 	})
 	w.follower.Store(follower)
 	return follower.Run(ctx)
+}
+
+// getInputBuffer is shared by the views that hold copies of the same transactions under the same budget. No other view
+// waits for them.
+func (b *Builder) getInputBuffer(path string, tables []string) *stream.SharedBuffer {
+	key := path + " " + strings.Join(slices.Sorted(slices.Values(tables)), " ")
+	buffer, _ := b.inputBuffers.LoadOrStore(key, &stream.SharedBuffer{MaxBytes: maxInputBytes})
+	return buffer.(*stream.SharedBuffer)
 }
 
 func (w *worker) stop() {
