@@ -62,7 +62,8 @@ func (h *Header) ListUntypedViews() []string {
 // ListGaps returns the config.Restore.Gaps of a cluster that has restored the backup. added is RestoreReply.Gap.
 func (h *Header) ListGaps(added config.IndexGap) config.IndexGaps {
 	if added == (config.IndexGap{}) {
-		return h.Gaps
+		// A leader of an earlier release refuses a change that has gaps.
+		return nil
 	}
 	if h.LowestAsOf != 0 {
 		// A shard lacks the commits above it.

@@ -117,3 +117,8 @@ func TestGapsIncludeEarlierRestoresAndLaggingShards(t *testing.T) {
 		require.Equal(t, isLost, gaps.Contains(floor), "floor=%d", floor)
 	}
 }
+
+func TestLeaderOfEarlierReleaseGetsNoGaps(t *testing.T) {
+	header := Header{AsOf: 108, Gaps: config.IndexGaps{{After: 10, Before: 100}}}
+	require.Empty(t, header.ListGaps(config.IndexGap{}))
+}
