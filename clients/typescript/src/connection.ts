@@ -228,6 +228,18 @@ export class Connection {
       const hasTables = keys.every((key) => findTable(description, key));
       if (performance.now() - fetchedAt < (hasTables ? refreshIntervalMs : minRefreshIntervalMs)) return description;
     }
+    return this.#awaitRefresh(timeoutMs, signal);
+  }
+
+  /** Refreshes the description until its request is recent, because FDESCRIBE can wait behind large replies. */
+  async confirmLimits(timeoutMs: number): Promise<void> {
+    const deadline = performance.now() + timeoutMs;
+    while ((this.#known?.measureMs() ?? Infinity) > lateReplyMs && performance.now() < deadline) {
+      if (!(await this.#awaitRefresh(deadline - performance.now()))) return;
+    }
+  }
+
+  async #awaitRefresh(timeoutMs: number, signal?: AbortSignal): Promise<Description | undefined> {
     // A pending promise retains every call that has awaited it, so a long outage needs new refreshes.
     if (!this.#refresh || performance.now() - this.#refresh.startedAt >= callTimeoutMs) this.#refresh = this.#startRefresh();
     const refresh = this.#refresh;

@@ -197,7 +197,7 @@ export class Session {
     const reply = await waitWithTimeout(call, timeoutMs, translateError);
     if (reply && measureMs() > lateReplyMs) {
       // After a failure, #finishRead refuses the reply.
-      await this.connection.loadDescription([], Math.min(limitsLeaseMs, timeoutMs - measureMs())).catch(() => undefined);
+      await this.connection.confirmLimits(timeoutMs - measureMs()).catch(() => undefined);
     }
     return reply;
   }

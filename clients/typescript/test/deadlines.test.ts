@@ -103,3 +103,24 @@ await test("a late reply gets the current budget", options, async (context) => {
     assert.equal(result instanceof StaleError, budgetMs === 1000);
   }
 });
+
+await test("a late reply repeats an FDESCRIBE that is late too", options, async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  const label = Buffer.alloc(41);
+  label.write("f");
+  label.writeUInt32LE(600_000, 25);
+  const current = structuredClone(description) as { tables: Record<string, { budget_ms?: number }> };
+  current.tables.stock.budget_ms = 600_000;
+  const describeDelaysMs = [0, 8000, 0];
+  const callBuffer = (): Promise<string> => {
+    nowMs += describeDelaysMs.shift() ?? 0;
+    return Promise.resolve(JSON.stringify(current));
+  };
+  const sendCommand = (): Promise<Buffer[]> => {
+    nowMs += 4500;
+    return Promise.resolve([Buffer.from("old"), label]);
+  };
+  const session = await new Client({ callBuffer, sendCommand } as unknown as Redis).createSession();
+  assert.equal(String((await session.get("stock:a")).value), "old");
+});
