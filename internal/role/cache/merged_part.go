@@ -63,7 +63,7 @@ func (t *tableRead) mergeParts(prefix []byte) {
 	d, selected, last := t.route.dataset, &t.parent.batch.Range, &t.pageParts[len(t.pageParts)-1]
 	start := rangeStart{prefix: string(prefix), start: selected.Start, hasStart: selected.HasStart, isReverse: selected.IsReverse}
 	merged := pagePart{selected: *selected, extent: rowcache.PageExtent{LastSuffix: append([]byte{}, last.findLastSuffix()...)}}
-	parts := t.pageParts
+	parts, ownLastSuffix := t.pageParts, merged.extent.LastSuffix
 	if shared := d.sharedParts.findPart(d.rows, start); shared.isMerged() && selected.CompareKeys(shared.extent.LastSuffix, merged.extent.LastSuffix) >= 0 {
 		parts, merged.extent.LastSuffix = []pagePart{shared}, shared.extent.LastSuffix
 	}
@@ -71,6 +71,7 @@ func (t *tableRead) mergeParts(prefix []byte) {
 	page.Reset(&lookup.Range{Limit: math.MaxInt, MaxBytes: math.MaxInt})
 	page.MarkMore()
 	merged.State, merged.Found, merged.ValidThrough = lookup.StateAnswered, true, d.rows.GetPosition()
+	passedSuffix := append([]byte{}, ownLastSuffix...)
 	for i := range parts {
 		part := &parts[i]
 		if part.ValidThrough > merged.ValidThrough {
@@ -79,6 +80,14 @@ func (t *tableRead) mergeParts(prefix []byte) {
 		merged.Version = max(merged.Version, part.Version)
 		merged.extent.DeletedKeyCount += part.extent.DeletedKeyCount
 		part.visitPatchedRows(d.rows, prefix, func(suffix []byte, row tablestatus.Row) bool {
+			// The window can have added any number of rows to a shared part, which then ends earlier.
+			if selected.CompareKeys(suffix, ownLastSuffix) > 0 {
+				if row.IsFound && len(page.GetPage())+len(suffix)+len(row.Value) > minLargeFillBytes-sharedPartOverheadBytes {
+					merged.extent.LastSuffix = passedSuffix
+					return false
+				}
+				passedSuffix = append(passedSuffix[:0], suffix...)
+			}
 			if merged.Version = max(merged.Version, row.Version); !row.IsFound {
 				merged.extent.DeletedKeyCount++
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -283,4 +284,23 @@ func TestPagesAfterLargeDeleteFetchItsRowsOnce(t *testing.T) {
 			require.Zero(t, c.source.keyCount.Load())
 		})
 	}
+}
+
+func TestPageDoesNotCopyRowsAddedToSharedPart(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		const prefix, rowCount, valueBytes = "strict:{u1}:", 1000, 32 << 10
+		selected := lookup.Range{Limit: 2}
+		c.writeRange(prefix, 0, rowCount, "1")
+		time.Sleep(time.Second)
+		setLag(c.replicas, time.Minute)
+		require.Empty(t, c.requireFreshPage(prefix, selected, c.writeRange(prefix, 0, rowCount, "")).suffixes)
+		index := c.writeRange(prefix, 100, rowCount, strings.Repeat("v", valueBytes))
+		time.Sleep(10 * time.Second)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		require.Equal(t, []string{"00100", "00101"}, c.requireFreshPage(prefix, selected, index).suffixes)
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(rowCount*valueBytes/4))
+		require.Len(t, c.requireFreshPage(prefix, lookup.Range{Limit: 50}, index).suffixes, 50)
+	})
 }
