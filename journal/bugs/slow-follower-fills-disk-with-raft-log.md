@@ -9,4 +9,4 @@
   A spool now frees what has been read, on Linux. The follower then ran through the 75 s of the feed, with a log of at most 61 MiB (one run).
 - **Not chosen:** a bulk pause for the backlog, with which one replaying or hung member would slow every feed. Answering with an empty append would make the leader repeat its window without a pause.
 - **Test:** `TestFollowerThatCannotApplyBoundsItsLog` and `TestSpoolFreesTheSpaceOfReadRecords`.
-- **Cost:** such a follower counts toward no commit until it has applied 32 MiB. If the majority needs it, commits wait that long.
+- **Cost:** such a follower counts toward no commit until it has applied 32 MiB. If the majority needs it, [commits wait for its whole deficit](slow-follower-stops-writes-after-one-failure.md).

@@ -81,14 +81,14 @@ func (c *congestionLimit) admitsRead(openCount int64) bool {
 
 // isShardCongested reports whether the read should be refused without being sent.
 func (r *Read) isShardCongested() bool {
-	budget := r.pool.selectBudget(r.options)
+	budget := r.budget
 	return budget.congestion.hasLateReply.Load() && budget.congestion.isActive(r.sentAt) &&
 		!budget.congestion.admitsRead(budget.retries.countOpenRequests())
 }
 
 // measureNetworkDelay takes the time for which the node has held the read's first attempt, before its reply.
 func (r *Read) measureNetworkDelay(held time.Duration) {
-	budget := r.pool.selectBudget(r.options)
+	budget := r.budget
 	if !budget.congestion.isActive(r.sentAt) {
 		return
 	}

@@ -96,7 +96,7 @@ func (h *hedger) run(ctx context.Context) {
 		cancel()
 	}
 	h.pool.recordReadEnd(h.options, h.isAnswered || h.replyCount > 0 && !h.isUnsent)
-	budget := h.pool.selectBudget(h.options)
+	budget := h.budget
 	if h.hedgeCount > 0 && h.isAnswered && (h.isShed || h.attempts[0].isOpen) &&
 		(h.hasLateHedge || h.peer.estimateExcess(h.pool.clock.Now()) > 0) {
 		budget.retries.settleRetries(h.hedgeCount, true)
@@ -197,7 +197,7 @@ func (h *hedger) recordTimeout(elapsed time.Duration) {
 	if h.options.RequiresFresh {
 		// Only a client's timeout is final. After that of a cache's upstream, the client can ask another cache.
 		if h.failure = (timeoutError{h.failure}); h.replyCount == 0 {
-			h.pool.selectBudget(h.options).congestion.recordTimeout(h.pool.clock.Now())
+			h.budget.congestion.recordTimeout(h.pool.clock.Now())
 		}
 	}
 	for _, attempt := range h.attempts {
@@ -216,7 +216,7 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 		// An attempt that is denied now is considered again with a bounded backoff.
 		h.hedgeAt = elapsed + min(elapsed, hedgeDialDelay/2) + max(h.options.HedgeDelay, time.Millisecond)
 		if latest.isOpen && isOverdue {
-			latest.peer.recordOverdueRead(runningTime, h.pool.selectBudget(h.options).retries)
+			latest.peer.recordOverdueRead(runningTime, h.budget.retries)
 		}
 	}
 	if h.isRefused || h.replyCount >= h.options.MaxReplies || latest.mayReply() && !isOverdue {
@@ -255,7 +255,7 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 func (h *hedger) chargeAttempt(isRetry bool, runningTime time.Duration) bool {
 	if isRetry {
 		isFirstRetry := h.retryCount == 0 && h.options.RequiresFresh
-		if isFirstRetry && !h.pool.selectBudget(h.options).breaker.admitRetry() || !h.admitAttempt(retryLimit) {
+		if isFirstRetry && !h.budget.breaker.admitRetry() || !h.admitAttempt(retryLimit) {
 			return false
 		}
 		h.retryCount++
@@ -385,7 +385,7 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 	latency := h.pool.clock.Now().Sub(result.sentAt)
 	// The round trip of a new connection can include a queue.
 	if ended.isCharged && h.pool.discountStalls(latency) <= h.options.HedgeDelay+min(ended.peer.GetRoundTrip(), maxBacklogAllowance) {
-		h.pool.selectBudget(h.options).retries.RefundAttempt()
+		h.budget.retries.RefundAttempt()
 	}
 	// A peer that was asked earlier may still answer what this one refuses.
 	awaitsEarlierPeer := slices.ContainsFunc(earlier, attempt.mayReply)

@@ -68,8 +68,10 @@ type Read struct {
 }
 
 type readState struct {
-	ctx         context.Context
-	options     *ReadOptions
+	ctx     context.Context
+	options *ReadOptions
+	// budget is that of options, which the caller may reuse before a late reply.
+	budget      *ShardBudget
 	replyBuffer *[]byte
 	timeout     time.Duration
 	peer        *Peer
@@ -179,6 +181,7 @@ func (p *Pool) prepareRead(ctx context.Context, options *ReadOptions, timeout ti
 		r.request.Callback, r.request.PostponeAlarm = r.receiveReply, r.postponeAlarm
 	}
 	r.ctx, r.options, r.replyBuffer, r.timeout, r.sentAt = ctx, options, replyBuffer, timeout, p.clock.Now()
+	r.budget = p.selectBudget(options)
 	if r.peer = options.selectFirstPeer(r.sentAt); r.peer == nil {
 		return r
 	}
@@ -220,7 +223,7 @@ func (r *Read) postponeAlarm() time.Duration {
 	ownDelay := elapsed - r.pool.discountStalls(elapsed)
 	isOverdue := ownDelay == 0 || elapsed-ownDelay >= r.request.AlarmDelay
 	if isOverdue {
-		r.peer.recordOverdueRead(elapsed-ownDelay, r.pool.selectBudget(r.options).retries)
+		r.peer.recordOverdueRead(elapsed-ownDelay, r.budget.retries)
 	}
 	if r.isAbandoned.Load() || r.ctx.Err() != nil || elapsed >= r.timeout {
 		return 0

@@ -569,3 +569,19 @@ func TestReadsOfOtherShardsPayForNoRetries(t *testing.T) {
 		require.Less(t, pool.RetryBudget.GetRetryCount(), int64(readCount/5))
 	})
 }
+
+// The race detector checks this.
+func TestLateReplyDoesNotReadTheOptionsOfAnEndedRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, _, pool, options := startPool(t, nil, false)
+		for _, delay := range []time.Duration{0, 10 * hedgeDelay} {
+			first.delay.Store(int64(delay))
+			batch := &lookup.Batch{}
+			batch.AddKey([]byte("a:b"), 0)
+			pool.Read(t.Context(), batch, []int{0}, options)
+			require.Equal(t, lookup.StateAnswered, batch.Items[0].State)
+		}
+		*options = routing.ReadOptions{}
+		time.Sleep(time.Second)
+	})
+}
