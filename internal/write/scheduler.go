@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"io"
 	"maps"
 	"sync"
 	"time"
@@ -77,7 +78,7 @@ type scheduler struct {
 	encodedBatch []byte
 	// startedCost is that of the attempts inside the Database.
 	startedCost int
-	// frameTimes has the arrival of each sender's last frame, by its name.
+	// frameTimes has the arrival of each sender's last frame or part of a large one, by its name.
 	frameTimes map[string]clock.Time
 }
 
@@ -94,8 +95,29 @@ func RegisterService(env *environment.Environment, database Database) (countSend
 	}
 	s.timer = time.AfterFunc(time.Hour, func() { s.receiveFrame("", attemptsHeader{}, nil) })
 	s.timer.Stop()
-	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) { serveDownlink(env, conn, s) })
+	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) {
+		conn.WrapLargeFrames(func(input io.Reader) io.Reader { return &largeFrameReader{input, s, conn.Peer.Name} })
+		serveDownlink(env, conn, s)
+	})
 	return s.countSenders
+}
+
+// largeFrameReader keeps a sender counted while its pings wait behind a large frame. Only the leader receives such
+// frames, so on a slow link each leader would otherwise have fewer clients than its followers.
+type largeFrameReader struct {
+	input      io.Reader
+	scheduler  *scheduler
+	senderName string
+}
+
+func (r *largeFrameReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.input.Read(buffer)
+	if s := r.scheduler; byteCount > 0 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.frameTimes[r.senderName] = s.env.Clock.Now()
+	}
+	return byteCount, err
 }
 
 func (s *scheduler) countSenders() int {
