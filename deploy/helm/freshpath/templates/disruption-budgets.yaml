@@ -11,7 +11,8 @@ spec:
   maxUnavailable: 1
   # A source member that is not ready can still have the evidence that the recovery of the others needs.
   # All builders are unready while they build a new view, and they serve the present ones meanwhile.
-  unhealthyPodEvictionPolicy: {{ has $role (list "source" "view") | ternary "IfHealthyBudget" "AlwaysAllow" }}
+  # A replica that applies its stream late is unready, and still serves the paths with longer budgets.
+  unhealthyPodEvictionPolicy: {{ has $role (list "source" "view" "replica") | ternary "IfHealthyBudget" "AlwaysAllow" }}
   selector:
     matchLabels: {{- $selector | nindent 6 }}
 {{- end }}
