@@ -74,6 +74,14 @@ func (d *Dataset) CanPatch(knownIndex freshness.CommitIndex) bool {
 	return knownIndex >= d.window.through || knownIndex >= max(d.window.from, d.window.minKnownIndex)
 }
 
+// HasChangeAfter reports whether a key with prefix may have changed after knownIndex. It requires CanPatch.
+func (d *Dataset) HasChangeAfter(prefix []byte, knownIndex freshness.CommitIndex) bool {
+	for range d.iterateChangedKeys(new(lookup.Range).ComputeBounds(prefix), knownIndex, 0) {
+		return true
+	}
+	return false
+}
+
 // PageExtent describes a page from which deleted rows have been removed. It is zero for any other.
 type PageExtent struct {
 	// LastSuffix is where the page's part of the range ends, which can be after its last row.
