@@ -52,5 +52,5 @@ Each was checked against the code by reading. The stronger promise wins where th
 
 ## Left open, without an attempt
 
-- `real-compares-as-decimal`: a view compares a `real` by its decimal text, and SQL by its binary value. The manual promises exact decimal arithmetic, and now states the difference. Binary values would change the rows of stored views.
+- `real-compares-as-decimal`: a view compares a `real` by its decimal text, and SQL by its binary value. The manual promises exact decimal arithmetic, and now states the difference. Binary values would change the rows of stored views. Such a comparison is [now refused](bugs/real-compares-as-decimal.md).
 - `marker-bytes-refuse-row`: a `bytea` that starts with the marker of a failed row is refused, with an explicit error. Serving it needs an escape in stored values.

@@ -80,7 +80,7 @@ func (c *checker) checkDefinition(inputs map[string]*Schema) *Schema {
 	d := c.definition
 	d.references, d.optionalMembers, d.refusal, d.readBoundaries, d.copiedBoundaries = nil, nil, nil, 0, 0
 	clear(d.memberNames[:])
-	d.ColumnOrders, d.ReadsLongKeyParts = nil, false
+	d.ColumnOrders, d.RealComparisons, d.ReadsLongKeyParts = nil, nil, false
 	output := &Schema{partType: textType}
 	for i, name := range d.rowNames {
 		input := cmp.Or(inputs[d.getTable(i)], uncheckedSchema)

@@ -167,6 +167,7 @@ func (c *compiler) compileEquality(n *ast.BinaryNode) *program {
 	left, right := c.compileNode(n.Left), c.compileNode(n.Right)
 	convertLeft, convertRight, err := c.prepareEquality(left.valueType, right.valueType)
 	c.reportOperands(n, err, n.Left, n.Right)
+	c.recordRealComparison(n.Left, n.Right)
 	return newCall(n, binaryOperators[n.Operator], left.convert(n, convertLeft), right.convert(n, convertRight))
 }
 
@@ -177,6 +178,7 @@ func (c *compiler) compileMembership(n *ast.BinaryNode) *program {
 	if name, isNamed := n.Left.(*ast.StringNode); isNamed && collection.path != nil && len(collection.members) > 0 {
 		c.findMemberType(n, collection, name.Value)
 	}
+	c.recordRealComparison(n.Left, n.Right)
 	switch collection.kind {
 	case kindArray:
 		// A list of several types has elements of any type, which would hide one that never matches.
@@ -278,6 +280,7 @@ func (c *compiler) compileOrdering(n *ast.BinaryNode, accepts func(order int) bo
 		return newConstant(false)
 	}
 	c.recordColumnOrder(c.expression, order, n.Left, n.Right)
+	c.recordRealComparison(n.Left, n.Right)
 	compare := newComparator(compared, order)
 	callee, accepted := c.newOrderFunction(typeBoolean, func(operands ...any) (any, error) {
 		result, err := compare(operands...)

@@ -96,6 +96,11 @@ func (c *Catalog) checkViews(cfg *config.Config, relations []*relation) {
 		for _, order := range c.listDifferingOrders(table.View) {
 			c.addFinding(Finding{Problem: c.describeOrder(order), Table: table.Name, ConcernsView: true})
 		}
+		if table.View != nil {
+			for _, err := range table.View.RealComparisons {
+				c.addFinding(Finding{Problem: err.Error(), Table: table.Name, ConcernsView: true})
+			}
+		}
 	}
 }
 
