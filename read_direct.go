@@ -85,7 +85,7 @@ func (s *Session) decodeFreshReply(d *directRead, results []Result) bool {
 	prefetch.Load(d.read)
 	var first lookup.Answer
 	isUniform := true
-	err := lookup.DecodeResponse(reply, len(results), sentAt, func(i int, answer lookup.Answer) {
+	err := lookup.DecodeMonitoredResponse(reply, len(results), sentAt, d.read.GetClockMonitor(), func(i int, answer lookup.Answer) {
 		if i == 0 {
 			first = answer
 		}

@@ -7,6 +7,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 
 - [clock](clock.md): The elapsed-time clock counts suspend and ignores slewing, and is sampled once a millisecond.
 - [unverified-ages](unverified-ages.md): An age that may omit a freeze is marked, and never gives a fresh answer.
+- [client-clock-monitor](client-clock-monitor.md): A client compares readings of a cache's clock, to notice its freeze.
 - [held-back-stamps](held-back-stamps.md): Answers are stamped 100 ms behind the newest index, so that sessions seldom wait.
 - [batch-snapshots](batch-snapshots.md): A batch gets one as-of from its validity intervals, without a coordinator.
 - [view-floors](view-floors.md): The client sends its write floors by table, and the cache derives those of views.

@@ -69,6 +69,8 @@ type openWatch struct {
 	peer   *routing.Peer
 	caller *wire.Caller
 	id     uint64
+	// clockMonitor is shared with the reads from the same cache.
+	clockMonitor *freshness.ClockMonitor
 }
 
 func (o *openWatch) close() {
@@ -270,6 +272,7 @@ func (w *Watcher) openWatch(
 		return nil, rowwatch.Update{}, err
 	}
 	opened := &openWatch{peer: peer, caller: caller, id: w.Router.lastWatchID.Add(1)}
+	opened.clockMonitor = &w.Router.Pool.GetPeer(peer.Address).ClockMonitor
 	poll := rowwatch.Poll{ID: opened.id, Interval: firstPollInterval, Request: w.Request}
 	poll.Request.IsResumed, poll.Request.RequiresFreshStart = true, requiresFresh
 	update, err := w.sendPoll(ctx, opened, &poll, margin)
@@ -299,7 +302,7 @@ func (w *Watcher) sendPoll(
 	if err != nil {
 		return rowwatch.Update{}, err
 	}
-	update, err := rowwatch.DecodeUpdate(payload, sentAt, w.Router.clock.Now())
+	update, err := rowwatch.DecodeUpdate(payload, sentAt, w.Router.clock.Now(), opened.clockMonitor)
 	if err == nil && update.GetLastWatermark().State != lookup.StateRefused {
 		w.maxReplyBytes = max(w.maxReplyBytes, len(payload))
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -39,6 +40,8 @@ const (
 type Peer struct {
 	// Address is the node's address for the Pool's service.
 	Address string
+	// ClockMonitor outlives the connections, which a freeze of the node can end.
+	ClockMonitor freshness.ClockMonitor
 
 	pool                           *Pool
 	link                           *watch.Value[link]
@@ -74,6 +77,7 @@ func newPeer(pool *Pool, address string) *Peer {
 	return &Peer{
 		Address: address, pool: pool, link: watch.NewValue(link{}), ejections: make(chan struct{}, 1),
 		overdueSignals: make(chan struct{}, 1), redialState: newRedialState(),
+		ClockMonitor: freshness.ClockMonitor{Clock: pool.clock},
 	}
 }
 

@@ -259,6 +259,14 @@ func (r *Read) WaitForReply() (reply []byte, sentAt clock.Time) {
 	return r.outcome.payload, r.sentAt
 }
 
+// GetClockMonitor returns that of the first peer, or nil if there is none.
+func (r *Read) GetClockMonitor() *freshness.ClockMonitor {
+	if r.peer == nil {
+		return nil
+	}
+	return &r.peer.ClockMonitor
+}
+
 // Accept ends a read whose reply, which the caller has decoded, has a final answer for every key.
 func (r *Read) Accept() {
 	r.peer.recordWin()
@@ -355,7 +363,7 @@ func (r *Read) mergeReply(peer *Peer, reply *outcome, batch *lookup.Batch, itemI
 	isFinal := func(item *lookup.Item) bool {
 		return item.State == lookup.StateAnswered && (batch.IsPinned || r.options.isFinalAnswer(item, now))
 	}
-	reply.err = lookup.DecodeResponse(reply.payload, len(itemIndexes), reply.sentAt, func(position int, candidate lookup.Answer) {
+	reply.err = lookup.DecodeMonitoredResponse(reply.payload, len(itemIndexes), reply.sentAt, &peer.ClockMonitor, func(position int, candidate lookup.Answer) {
 		item := &batch.Items[itemIndexes[position]]
 		if candidate.State == lookup.StateAnswered && candidate.AsOf < item.Floor {
 			candidate.RefuseWithCode(lookup.CodeFloorNotReached, fmt.Sprintf("as_of=%d is below the session's floor=%d", candidate.AsOf, item.Floor))

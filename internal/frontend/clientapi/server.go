@@ -5,6 +5,7 @@ package clientapi
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/environment"
@@ -25,6 +26,8 @@ import (
 var errConnectionClosed = errors.New("the connection closed before the cache read the commit")
 
 type handler struct {
+	// clockID is freshness.ClockReading.ClockID.
+	clockID   uint64
 	env       *environment.Environment
 	service   *service.Service
 	describer describer
@@ -35,7 +38,7 @@ func NewServer(requests *service.Service) *wire.Server {
 	env := requests.Env
 	server := wire.NewServer(env.Endpoint)
 	server.Guard, server.ReplyMemory = env.Server.Guard, &env.ReplyMemory
-	server.Handle(wire.ServiceClient, (&handler{env: env, service: requests}).serveConnection)
+	server.Handle(wire.ServiceClient, (&handler{env: env, service: requests, clockID: rand.Uint64() | 1}).serveConnection)
 	return server
 }
 
@@ -43,14 +46,14 @@ func (h *handler) serveConnection(ctx context.Context, conn *wire.Conn) {
 	var commits commitState
 	principal := h.env.Guard.GetPrincipal(ctx)
 	conn.LimitInput(&h.env.InputMemory, principal.CheckAnyPath)
-	reads := readserver.Server{Clock: h.env.Clock, Admission: &h.env.Admission, FindShedRank: h.env.FindShedRank}
+	reads := readserver.Server{Clock: h.env.Clock, ClockID: h.clockID, Admission: &h.env.Admission, FindShedRank: h.env.FindShedRank}
 	reads.BindItems = func(items []lookup.Item, writeFloors lookup.EncodedWriteFloors) {
 		h.service.BindItems(principal, items, writeFloors)
 	}
 	reads.RecordReplies = func(replies []readserver.Reply, header *lookup.RequestHeader, now clock.Time) {
 		h.recordReplies(conn, principal, replies, header, now)
 	}
-	watches := &watchTable{service: h.service, principal: principal, ctx: ctx}
+	watches := &watchTable{service: h.service, principal: principal, ctx: ctx, clockID: h.clockID}
 	reads.ServeReads(ctx, conn, h.service.Reader, func(call wire.Call) {
 		switch call.Method {
 		case wire.MethodCommit:

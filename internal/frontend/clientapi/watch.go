@@ -10,6 +10,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
 	"github.com/betterfield/freshpath/internal/security"
@@ -22,6 +23,7 @@ const watchIdleTimeout = 30 * time.Second
 // watchTable holds the watches of one connection. Each has at most one open call, so a client that stops polling
 // gets no more output, and its changes wait in the watch's queue.
 type watchTable struct {
+	clockID   uint64
 	service   *service.Service
 	principal *security.Principal
 	// ctx ends with the connection.
@@ -121,8 +123,8 @@ func (t *watchTable) answerPolls(ctx context.Context, opened rowwatch.Watch, pol
 }
 
 func (t *watchTable) replyWithUpdate(poll receivedPoll, update *rowwatch.Update) {
-	now := t.service.Env.Clock.Now()
-	poll.call.Reply(func(buffer []byte) []byte { return update.AppendTo(buffer, poll.receivedAt, now) })
+	reading := freshness.ClockReading{ClockID: t.clockID, Time: t.service.Env.Clock.Now()}
+	poll.call.Reply(func(buffer []byte) []byte { return update.AppendTo(buffer, poll.receivedAt, reading) })
 }
 
 // replyWithFailure fails the call if another cache may accept the watch. Otherwise its watermark is invalid.

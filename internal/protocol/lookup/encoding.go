@@ -166,8 +166,16 @@ var noAnswer Answer
 // DecodeResponse passes the answers to a request of answerCount keys, sent at sentAt, to visit.
 // Their values alias payload. visit sees no answer at or after a malformed one.
 func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit func(position int, answer Answer)) error {
+	return DecodeMonitoredResponse(payload, answerCount, sentAt, nil, visit)
+}
+
+// DecodeMonitoredResponse is DecodeResponse with ages that include the freezes that monitor has detected.
+func DecodeMonitoredResponse(
+	payload []byte, answerCount int, sentAt clock.Time, monitor *freshness.ClockMonitor, visit func(position int, answer Answer),
+) error {
 	decoder := codec.NewDecoder(payload)
 	header := ReadResponseHeader(&decoder)
+	correction := monitor.ObserveReading(header.Reading, sentAt, header.Held)
 	answer, reason := Answer{State: StateAnswered, BlockedViews: header.blockedViews}, ""
 	for position := range answerCount {
 		flags := decoder.ReadBoundedUint(allFlags)
@@ -192,7 +200,7 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 			}
 			break
 		}
-		answer.readFields(&decoder, flags, sentAt, header.Held)
+		answer.readFields(&decoder, flags, sentAt, header.Held, &correction)
 		if decoder.IsMalformed() || answer.ValidFrom > answer.AsOf || answer.Found && answer.Version == 0 {
 			return codec.ErrMalformed
 		}
@@ -208,7 +216,7 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 }
 
 // readFields turns the previous answer of a response into the next.
-func (a *Answer) readFields(decoder *codec.Decoder, flags uint64, sentAt clock.Time, held time.Duration) {
+func (a *Answer) readFields(decoder *codec.Decoder, flags uint64, sentAt clock.Time, held time.Duration, correction *freshness.AgeCorrection) {
 	if flags&flagNewAsOf != 0 {
 		a.AsOf = readIndex(decoder)
 	}
@@ -221,7 +229,7 @@ func (a *Answer) readFields(decoder *codec.Decoder, flags uint64, sentAt clock.T
 		if ageCode > uint64(freshness.UnknownAge/ageUnit) {
 			decoder.MarkMalformed()
 		} else if ageCode != unknownAgeCode {
-			a.Moment = freshness.ConvertAge(sentAt, held, time.Duration(ageCode)*ageUnit)
+			a.Moment = freshness.ConvertAge(sentAt, held, correction.CorrectAge(time.Duration(ageCode)*ageUnit))
 		}
 		if isUnverified {
 			a.Moment = a.Moment.MarkUnverified()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
@@ -37,6 +38,8 @@ type ResponseHeader struct {
 	// HasWaitedForFloor says that the read has waited for the node's stream to reach an index.
 	HasWaitedForFloor bool
 	NodeState
+	// Reading is sent only to clients.
+	Reading freshness.ClockReading
 	// blockedViews is shared by the answered items, since one read has one index of its dataset.
 	blockedViews *keyspace.ViewSet
 }
@@ -50,10 +53,11 @@ const (
 	tagCatchingUp
 	tagShedding
 	tagWarming
+	tagClockReading
 )
 
 func (h *ResponseHeader) appendHeader(buffer []byte, items []Item) []byte {
-	buffer = codec.AppendUint(buffer, max(0, h.Held))
+	buffer = h.Reading.AppendField(codec.AppendUint(buffer, max(0, h.Held)), tagClockReading)
 	for i := range items {
 		if items[i].State == StateAnswered {
 			if views := items[i].BlockedViews; views != nil {
@@ -76,7 +80,13 @@ func (h *ResponseHeader) appendHeader(buffer []byte, items []Item) []byte {
 // ReadResponseHeader decodes the start of a response. HasWaitedForFloor is set only if it has an answered key.
 func ReadResponseHeader(decoder *codec.Decoder) ResponseHeader {
 	header := ResponseHeader{Held: decoder.ReadDuration()}
-	if fields := decoder.ReadFields(); fields != nil {
+	fields := decoder.ReadFields()
+	if fields == nil {
+		return header
+	}
+	// A healthy cache sends only the reading.
+	header.Reading = freshness.GetClockReading(fields, tagClockReading)
+	if header.Reading.ClockID == 0 || len(fields) > freshness.ClockFieldBytes {
 		header.blockedViews = keyspace.DecodeViewSet(fields.GetString(tagBlockedViews))
 		header.HasWaitedForFloor, header.IsCatchingUp = fields.GetBool(tagFloorWait), fields.GetBool(tagCatchingUp)
 		header.QueueDelay = min(fields.GetDuration(tagQueueDelay), MaxDuration)

@@ -56,10 +56,14 @@ func DecodePoll(payload []byte) (p Poll, err error) {
 	return p, decoder.Finish()
 }
 
-// AppendTo appends the reply to a Poll that arrived at receivedAt, with the ages at now.
-func (u *Update) AppendTo(buffer []byte, receivedAt, now clock.Time) []byte {
+// tagClockReading is the optional field of an Update.
+const tagClockReading codec.Tag = 1
+
+// AppendTo appends the reply to a Poll that arrived at receivedAt, with the ages at reading.
+func (u *Update) AppendTo(buffer []byte, receivedAt clock.Time, reading freshness.ClockReading) []byte {
+	now := reading.Time
 	buffer = codec.AppendBool(codec.AppendUint(buffer, max(0, now.Sub(receivedAt))), u.IsReset)
-	buffer = codec.AppendUint(codec.EndFields(buffer), len(u.Steps))
+	buffer = codec.AppendUint(codec.EndFields(reading.AppendField(buffer, tagClockReading)), len(u.Steps))
 	for i := range u.Steps {
 		step := &u.Steps[i]
 		buffer = codec.AppendUint(buffer, len(step.Rows))
@@ -85,12 +89,13 @@ func appendWatermark(buffer []byte, w *lookup.Answer, now clock.Time) []byte {
 }
 
 // DecodeUpdate returns the reply to a Poll that was sent at sentAt. now follows its arrival. The rows alias payload.
-func DecodeUpdate(payload []byte, sentAt, now clock.Time) (u Update, err error) {
+// The ages include the freezes that monitor has detected.
+func DecodeUpdate(payload []byte, sentAt, now clock.Time, monitor *freshness.ClockMonitor) (u Update, err error) {
 	decoder := codec.NewDecoder(payload)
 	// The cache can have held the Poll for longer than it has been open only if the local clock has stood still.
 	held := min(decoder.ReadDuration(), now.Sub(sentAt))
 	u.IsReset = decoder.ReadBool()
-	decoder.SkipFields()
+	correction := monitor.ObserveReading(freshness.GetClockReading(decoder.ReadFields(), tagClockReading), sentAt, held)
 	for stepCount := decoder.ReadCount(); stepCount > 0 && !decoder.IsMalformed(); stepCount-- {
 		rowCount := decoder.ReadCount()
 		step := Step{Rows: make([]Row, 0, min(rowCount, keyspace.MaxBatchKeys))}
@@ -100,7 +105,7 @@ func DecodeUpdate(payload []byte, sentAt, now clock.Time) (u Update, err error) 
 				Found: decoder.ReadBool(), TargetIndex: int(decoder.ReadBoundedUint(MaxTargetCount)),
 			})
 		}
-		step.Watermark = readWatermark(&decoder, sentAt, held)
+		step.Watermark = readWatermark(&decoder, sentAt, held, correction)
 		u.Steps = append(u.Steps, step)
 	}
 	if len(u.Steps) == 0 {
@@ -109,7 +114,7 @@ func DecodeUpdate(payload []byte, sentAt, now clock.Time) (u Update, err error) 
 	return u, decoder.Finish()
 }
 
-func readWatermark(decoder *codec.Decoder, sentAt clock.Time, held time.Duration) (w lookup.Answer) {
+func readWatermark(decoder *codec.Decoder, sentAt clock.Time, held time.Duration, correction freshness.AgeCorrection) (w lookup.Answer) {
 	if w.State = lookup.State(decoder.ReadBoundedUint(uint64(lookup.StateInvalid))); w.State != lookup.StateAnswered {
 		if code := decoder.ReadUint(); code < uint64(lookup.CodeCount) {
 			w.Code = lookup.Code(code)
@@ -119,7 +124,7 @@ func readWatermark(decoder *codec.Decoder, sentAt clock.Time, held time.Duration
 	}
 	w.AsOf, w.ValidFrom = freshness.ReadIndex(decoder), freshness.ReadIndex(decoder)
 	w.ValidThrough = freshness.ReadIndex(decoder)
-	if w.Moment = freshness.ConvertAge(sentAt, held, decoder.ReadDuration()); !decoder.ReadBool() {
+	if w.Moment = freshness.ConvertAge(sentAt, held, correction.CorrectAge(decoder.ReadDuration())); !decoder.ReadBool() {
 		w.Moment = w.Moment.MarkUnverified()
 	}
 	w.Limits = freshness.Limits{Budget: decoder.ReadDuration(), MaxStale: decoder.ReadDuration()}

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
@@ -89,6 +90,7 @@ func (p *pendingCall) sendReply() {
 	p.Reply(func(buffer []byte) []byte {
 		return lookup.AppendAnswers(p.batch.Arena.FitValues(buffer, p.batch.Items), p.batch.Items, now, lookup.ResponseHeader{
 			Held: now.Sub(p.receivedAt), HasWaitedForFloor: p.batch.HasWaitedForFloor, NodeState: p.responder.Admission.GetState(),
+			Reading: freshness.ClockReading{ClockID: p.responder.ClockID, Time: now},
 		})
 	})
 	if record := p.responder.RecordReplies; record != nil {

@@ -32,7 +32,9 @@ const (
 
 // Server holds what the connections of one service share.
 type Server struct {
-	Clock     clock.Clock
+	Clock clock.Clock
+	// ClockID, unless it is zero, adds a freshness.ClockReading to each reply with answers.
+	ClockID   uint64
 	Admission *admission.Controller
 	// FindShedRank is a lookup.RankFinder.FindTableRank.
 	FindShedRank func(tableName []byte) lookup.ShedRank
@@ -242,6 +244,7 @@ func (r *responder) answerGroup() {
 	r.reader.ReadResident(&g.batch)
 	g.reopenOversizeItems()
 	now, header := r.Clock.Now(), lookup.ResponseHeader{NodeState: r.Admission.GetState()}
+	header.Reading.ClockID, header.Reading.Time = r.ClockID, now
 	var groupLatency time.Duration
 	if r.RecordReplies != nil {
 		groupLatency = time.Since(r.groupStartedAt)
