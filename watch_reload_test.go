@@ -52,6 +52,10 @@ func (w *constantWatch) ReadUpdate(ctx context.Context, interval time.Duration) 
 	return rowwatch.Update{Steps: []rowwatch.Step{step}}, ctx.Err()
 }
 
+func (*constantWatch) ReleaseUpdate() {}
+
+func (*constantWatch) IsUnderPressure() bool { return false }
+
 func (*constantWatch) Close() {}
 
 func TestLargeWatchesRecoverAfterRestartOfTheirCache(t *testing.T) {

@@ -27,10 +27,12 @@ later merge never removes all the states that an earlier one has kept. Each even
 | what | budget |
 | --- | --- |
 | the watch and its targets | an estimate, checked at admission |
-| events, and the rows that alias them | that of the queues, until the next `ReadUpdate` |
-| rows that were read | one of their own, until the next `ReadUpdate` |
+| events, and the rows that alias them | that of the queues, until the socket has taken them |
+| rows that were read | one of their own, until the socket has taken them |
 
 Charging the rows to the replies' budget was rejected: a slow watcher holds them for longer than any read does, and would get large reads refused.
+At first the charges lasted until the next `ReadUpdate`, and pressure reset no watcher. [Slow loop bodies](bugs/delivered-rows-refuse-other-watch.md) and
+[stalled watchers](bugs/stalled-watchers-refuse-other-watch.md) then got other watches refused.
 
 ## Fan-out
 

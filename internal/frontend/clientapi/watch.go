@@ -20,6 +20,9 @@ import (
 // watchIdleTimeout ends a watch that its client no longer polls. A later poll fails, and the client opens another.
 const watchIdleTimeout = 30 * time.Second
 
+// maxRetainedUpdateBytes of an update stay charged until the next poll, which spares a small one a wakeup.
+const maxRetainedUpdateBytes = 4 << 10
+
 // watchTable holds the watches of one connection. Each has at most one open call, so a client that stops polling
 // gets no more output, and its changes wait in the watch's queue.
 type watchTable struct {
@@ -116,15 +119,23 @@ func (t *watchTable) answerPolls(ctx context.Context, opened rowwatch.Watch, pol
 				t.replyWithFailure(poll, err)
 				return
 			}
-			t.replyWithUpdate(poll, &update)
+			if t.replyWithUpdate(poll, &update) > maxRetainedUpdateBytes {
+				poll.call.WaitForWrite()
+				opened.ReleaseUpdate()
+			}
 			idle.Reset(watchIdleTimeout)
 		}
 	}
 }
 
-func (t *watchTable) replyWithUpdate(poll receivedPoll, update *rowwatch.Update) {
+func (t *watchTable) replyWithUpdate(poll receivedPoll, update *rowwatch.Update) (byteCount int) {
 	reading := freshness.ClockReading{ClockID: t.clockID, Time: t.service.Env.Clock.Now()}
-	poll.call.Reply(func(buffer []byte) []byte { return update.AppendTo(buffer, poll.receivedAt, reading) })
+	poll.call.Reply(func(buffer []byte) []byte {
+		encoded := update.AppendTo(buffer, poll.receivedAt, reading)
+		byteCount = len(encoded) - len(buffer)
+		return encoded
+	})
+	return byteCount
 }
 
 // replyWithFailure fails the call if another cache may accept the watch. Otherwise its watermark is invalid.

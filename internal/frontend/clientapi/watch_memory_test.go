@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,17 +21,27 @@ import (
 )
 
 // echoingWatcher has watches that keep their request, and return its first key as a row.
-type echoingWatcher struct{ lookup.Reader }
+type echoingWatcher struct {
+	lookup.Reader
+	releaseCount *atomic.Int64
+}
 
-type echoingWatch struct{ request rowwatch.Request }
+type echoingWatch struct {
+	request      rowwatch.Request
+	releaseCount *atomic.Int64
+}
 
-func (echoingWatcher) OpenWatch(request rowwatch.Request, _ func(*config.Table) error) (rowwatch.Watch, error) {
-	return &echoingWatch{request}, nil
+func (e echoingWatcher) OpenWatch(request rowwatch.Request, _ func(*config.Table) error) (rowwatch.Watch, error) {
+	return &echoingWatch{request, e.releaseCount}, nil
 }
 
 func (w *echoingWatch) ReadUpdate(context.Context, time.Duration) (rowwatch.Update, error) {
 	return rowwatch.Update{Steps: []rowwatch.Step{{Rows: []rowwatch.Row{{Key: w.request.Targets[0].Key}}}}}, nil
 }
+
+func (w *echoingWatch) ReleaseUpdate() { w.releaseCount.Add(1) }
+
+func (*echoingWatch) IsUnderPressure() bool { return false }
 
 func (*echoingWatch) Close() {}
 
@@ -43,9 +54,22 @@ func measureLiveHeap() int {
 	return int(statistics.HeapAlloc)
 }
 
+func TestDeliveredUpdateIsReleasedBeforeTheNextPoll(t *testing.T) {
+	var releaseCount atomic.Int64
+	caller := dialServer(t, false, func(env *environment.Environment) lookup.Reader {
+		return echoingWatcher{fakecache.New(env), &releaseCount}
+	})
+	poll := rowwatch.Poll{Request: rowwatch.Request{Targets: []rowwatch.Target{{Key: make([]byte, 2*maxRetainedUpdateBytes)}}}}
+	_, err := caller.Call(t.Context(), discovery.MethodWatch, poll.AppendTo)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return releaseCount.Load() == 1 }, time.Minute, time.Millisecond)
+}
+
 func TestWatchKeepsOnlyTheKeysOfItsRequest(t *testing.T) {
 	const watchCount, fieldBytes, unknownTag, fieldsOffset = 32, 4 << 20, 900, 3
-	caller := dialServer(t, false, func(env *environment.Environment) lookup.Reader { return echoingWatcher{fakecache.New(env)} })
+	caller := dialServer(t, false, func(env *environment.Environment) lookup.Reader {
+		return echoingWatcher{fakecache.New(env), new(atomic.Int64)}
+	})
 	initialBytes := measureLiveHeap()
 	for id := range uint64(watchCount) {
 		poll := rowwatch.Poll{ID: id, Request: rowwatch.Request{Targets: []rowwatch.Target{{Key: []byte("price:a")}}}}

@@ -76,6 +76,7 @@ func (a *api) serveWatch(c *connection, query []byte) error {
 	}
 	c.addHeader(headerClusterHash, formatWatchClusterHash(a.env.Endpoint.GetClusterID()))
 	events := c.beginEvents(&request, arrivedAt)
+	events.window.IsUnderPressure = opened.IsUnderPressure
 	for err == nil && c.writeErr == nil {
 		interval := events.writeUpdate(&update)
 		if update = (rowwatch.Update{}); c.writeErr == nil {

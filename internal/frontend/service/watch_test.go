@@ -30,6 +30,10 @@ func (w *constantWatcher) ReadUpdate(context.Context, time.Duration) (rowwatch.U
 	return rowwatch.Update{Steps: []rowwatch.Step{{Watermark: w.watermark}}}, nil
 }
 
+func (*constantWatcher) ReleaseUpdate() {}
+
+func (*constantWatcher) IsUnderPressure() bool { return false }
+
 func (*constantWatcher) Close() {}
 
 func TestWatermarkIsFreshOnlyDuringTheLeaseOfItsLimits(t *testing.T) {

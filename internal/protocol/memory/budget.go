@@ -40,12 +40,15 @@ func newLimit(content string, maxBytes int) *limit {
 // NewBudget returns a Budget of maxBytes. content is a plural noun for GetRefusalReason.
 func NewBudget(content string, maxBytes int) *Budget {
 	b := &Budget{}
-	b.limit.Store(newLimit(content, maxBytes))
+	b.SetLimit(content, maxBytes)
 	return b
 }
 
+// SetLimit replaces the arguments of NewBudget.
+func (b *Budget) SetLimit(content string, maxBytes int) { b.limit.Store(newLimit(content, maxBytes)) }
+
 // LimitReplies replaces MaxReplyBytes as the size of a Budget of replies.
-func (b *Budget) LimitReplies(maxBytes int) { b.limit.Store(newLimit(replyContent, maxBytes)) }
+func (b *Budget) LimitReplies(maxBytes int) { b.SetLimit(replyContent, maxBytes) }
 
 // GetMaxBytes returns the size of b.
 func (b *Budget) GetMaxBytes() int { return cmp.Or(b.limit.Load(), defaultLimit).maxBytes }

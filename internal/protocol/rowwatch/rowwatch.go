@@ -96,8 +96,12 @@ func (u *Update) GetLastWatermark() *lookup.Answer { return &u.Steps[len(u.Steps
 // Watch is an open watch on a cache. It belongs to one goroutine at a time.
 type Watch interface {
 	// ReadUpdate waits for changes for up to interval. An error ends the watch. The memory of an update is charged
-	// until the next call or Close, which the caller makes once it no longer refers to that.
+	// until the next call, ReleaseUpdate or Close, which the caller makes once it no longer refers to that.
 	ReadUpdate(ctx context.Context, interval time.Duration) (Update, error)
+	// ReleaseUpdate ends the charge for the last update.
+	ReleaseUpdate()
+	// IsUnderPressure reports whether the last update holds much of a budget that is over half full.
+	IsUnderPressure() bool
 	Close()
 }
 

@@ -83,7 +83,7 @@ func (c *Cache) OpenWatch(request rowwatch.Request, authorize func(*config.Table
 func (w *rowWatch) Close() {
 	w.discardState()
 	w.endLargeLoad()
-	w.releaseMemory()
+	w.ReleaseUpdate()
 	if w.plan != nil {
 		w.plan.releaseFeeds()
 	}
@@ -93,7 +93,7 @@ func (w *rowWatch) Close() {
 
 // ReadUpdate implements rowwatch.Watch.
 func (w *rowWatch) ReadUpdate(ctx context.Context, interval time.Duration) (rowwatch.Update, error) {
-	w.releaseMemory()
+	w.ReleaseUpdate()
 	dueAt := w.cache.env.Clock.Now().Add(interval)
 	// A watch that is up to date has nothing to do before its next signal.
 	for isIdle := w.status == freshness.StatusFresh && !w.hasBacklog; ; isIdle = false {

@@ -71,7 +71,7 @@ func countTargetUnits(targets []rowwatch.Target) (unitCount int64) {
 func (r *watchRegistry) admitWatch(targets []rowwatch.Target, spareBytes int64) error {
 	if r.spareBytes.Load() != spareBytes {
 		r.queueBudget.MaxBytes.Store(min(maxWatchQueueBytes, spareBytes/watchQueueDivisor))
-		r.rowBudget.LimitReplies(int(min(maxWatchRowBytes, spareBytes/watchRowDivisor)))
+		r.rowBudget.SetLimit("unsent watch rows", int(min(maxWatchRowBytes, spareBytes/watchRowDivisor)))
 		r.spareBytes.Store(spareBytes)
 	}
 	watchCount, unitCount := r.watchCount.Add(1), r.targetCount.Add(countTargetUnits(targets))

@@ -83,7 +83,7 @@ func (w *rowWatch) discardState() {
 	w.queue, w.rows, w.load, w.status = nil, nil, watchLoad{}, freshness.StatusRefused
 	w.endLargeLoad()
 	if w.addedBytes = 0; len(w.update.Steps) == 0 {
-		w.releaseMemory()
+		w.ReleaseUpdate()
 	}
 }
 
@@ -285,8 +285,15 @@ func (w *rowWatch) chargeReadBytes(byteCount int) bool {
 	return true
 }
 
-// releaseMemory ends the charges for the last update, which its watcher has sent.
-func (w *rowWatch) releaseMemory() {
+// IsUnderPressure implements rowwatch.Watch.
+func (w *rowWatch) IsUnderPressure() bool {
+	queues := &w.cache.watches.queueBudget
+	return w.readBytes > maxSmallLoadBytes && w.reservation.Budget.IsUnderPressure() ||
+		w.eventBytes > maxSmallLoadBytes && queues.UsedBytes.Load() > queues.MaxBytes.Load()/2
+}
+
+// ReleaseUpdate implements rowwatch.Watch.
+func (w *rowWatch) ReleaseUpdate() {
 	keptBytes := w.load.rowsBytes
 	for _, row := range w.rows {
 		keptBytes += rowOverheadBytes + len(row.Key) + len(row.Value)

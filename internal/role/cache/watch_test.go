@@ -189,6 +189,10 @@ func TestUnsentRowsOfWatchesAreCharged(t *testing.T) {
 		}
 		require.Less(t, heldBytes, maxBytes+2*valueBytes)
 		require.Equal(t, lookup.CodeOverloaded, watchers[len(watchers)-1].last.Code)
+		require.True(t, watchers[0].IsUnderPressure())
+		require.False(t, watchers[len(watchers)-1].IsUnderPressure())
+		watchers[0].ReleaseUpdate()
+		require.False(t, watchers[0].IsUnderPressure())
 		for _, w := range watchers {
 			w.readThrough(index)
 			w.applyUpdate()

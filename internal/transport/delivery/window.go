@@ -13,10 +13,19 @@ import (
 // output.
 const minWindowDelay, maxWindowDelay = 200 * time.Microsecond, 50 * time.Millisecond
 
+// Under memory pressure, a peer must accept minProgressBytes within maxProgressWait. Any progress would not do, because
+// the kernel of a peer that never reads keeps opening its window by a few KiB.
+const minProgressBytes, maxProgressWait = 64 << 10, time.Second
+
 // Window paces an endless reply by the peer's receive window. Output within that never waits in this host for a slow
 // reader, so it does not expire there. Its zero value, with Conn, is ready for use.
 type Window struct {
 	Conn *Conn
+	// IsUnderPressure, unless it is nil, reports whether other clients need the memory of the unsent output.
+	IsUnderPressure func() bool
+	// progressWait is the sum of the delays since Conn had written progressOffset bytes.
+	progressWait   time.Duration
+	progressOffset uint64
 	// endOffset is the end of the window that the peer last stated. It does not recede.
 	endOffset         uint64
 	hasShortKeepAlive bool
@@ -32,12 +41,19 @@ func (w *Window) GetFreeBytes() int {
 	return freeBytes - freeBytes/64 - 64
 }
 
+func (w *Window) isTooSlow() bool {
+	if offset := w.Conn.writtenBytes.Load(); offset-w.progressOffset >= minProgressBytes {
+		w.progressWait, w.progressOffset = 0, offset
+	}
+	return w.progressWait > maxProgressWait && w.IsUnderPressure != nil && w.IsUnderPressure()
+}
+
 // WaitForSpace returns once byteCount bytes fit, which must be a few KiB at most. It resets the connection after
-// stallTimeout.
+// stallTimeout, or if the peer is too slow under memory pressure.
 func (w *Window) WaitForSpace(ctx context.Context, byteCount int) error {
 	startedAt := time.Now()
 	for delay := time.Duration(0); w.GetFreeBytes() < byteCount; delay = min(max(2*delay, minWindowDelay), maxWindowDelay) {
-		if time.Since(startedAt) > stallTimeout {
+		if time.Since(startedAt) > stallTimeout || w.isTooSlow() {
 			w.Conn.dropConnection(DropUnreadReply)
 			return os.ErrDeadlineExceeded
 		}
@@ -49,6 +65,7 @@ func (w *Window) WaitForSpace(ctx context.Context, byteCount int) error {
 		if !watch.Sleep(ctx, delay) {
 			return ctx.Err()
 		}
+		w.progressWait += delay
 		var windowBytes, acknowledgedBytes uint64
 		isOpen := w.Conn.socket != nil
 		if isOpen {

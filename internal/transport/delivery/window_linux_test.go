@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"io"
+	"os"
 	"testing"
 	"time"
 
@@ -29,4 +30,28 @@ func TestClosedWindowIsProbedEachSecond(t *testing.T) {
 	_, err := io.CopyN(io.Discard, p.client, writtenCount)
 	require.NoError(t, err)
 	require.NoError(t, <-waitEnded)
+}
+
+func TestStalledPeerIsResetOnlyUnderPressure(t *testing.T) {
+	p, checkCount := newConnPair(t), 0
+	window := Window{Conn: p.server, IsUnderPressure: func() bool {
+		checkCount++
+		return checkCount == 3
+	}}
+	var err error
+	for data := make([]byte, 4<<10); err == nil; {
+		if err = window.WaitForSpace(t.Context(), 1); err == nil {
+			_, err = p.server.TryWrite(data[:min(len(data), window.GetFreeBytes())])
+		}
+	}
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.Equal(t, 3, checkCount)
+}
+
+func TestOnlyEnoughProgressEndsAStall(t *testing.T) {
+	window := Window{Conn: &Conn{}, IsUnderPressure: func() bool { return true }, progressWait: 2 * maxProgressWait}
+	window.Conn.writtenBytes.Add(minProgressBytes - 1)
+	require.True(t, window.isTooSlow())
+	window.Conn.writtenBytes.Add(1)
+	require.False(t, window.isTooSlow())
 }

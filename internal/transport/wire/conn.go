@@ -68,6 +68,8 @@ type Conn struct {
 	// outputMemory covers output and the writingBytes of the current write call.
 	outputMemory memory.Reservation
 	writingBytes int
+	// outputWritten and writeEnded, unless nil, are closed once output and the current write have left this process.
+	outputWritten, writeEnded chan struct{}
 	// These belong to checkStall.
 	detectsStalls, isStallCheckDue bool
 	writtenPartCount               atomic.Uint64
@@ -223,6 +225,7 @@ func (c *Conn) takeOutputAndUnlock() (frames *[]byte) {
 	}
 	*frames, c.writingBytes = c.output, len(c.output)
 	c.output, c.outputBuffer, c.sendTimeIndex = nil, nil, 0
+	c.writeEnded, c.outputWritten = c.outputWritten, nil
 	if c.hasLargeOutput.Load() {
 		c.hasLargeOutput.Store(false)
 	}
@@ -233,7 +236,10 @@ func (c *Conn) takeOutputAndUnlock() (frames *[]byte) {
 func (c *Conn) lockAndEndWrite(frames *[]byte) {
 	returnOutputBuffer(frames)
 	c.mutex.Lock()
-	c.writingBytes = 0
+	if c.writingBytes = 0; c.writeEnded != nil {
+		close(c.writeEnded)
+		c.writeEnded = nil
+	}
 	if c.closeCause == nil {
 		c.chargeOutputLocked()
 	}

@@ -29,6 +29,27 @@ func (c *Conn) SetReplyMemory(budget *memory.Budget) {
 	c.outputMemory.Budget, c.detectsStalls = budget, true
 }
 
+// WaitForWrite returns once the socket has taken the frames that the call's connection has queued, or that is closed.
+func (c Call) WaitForWrite() {
+	conn := c.conn
+	conn.mutex.Lock()
+	pending := &conn.outputWritten
+	if len(conn.output) == 0 {
+		pending = &conn.writeEnded
+	}
+	if *pending == nil && len(conn.output)+conn.writingBytes > 0 {
+		*pending = make(chan struct{})
+	}
+	written := *pending
+	conn.mutex.Unlock()
+	if written != nil {
+		select {
+		case <-written:
+		case <-conn.closed:
+		}
+	}
+}
+
 func (c *Conn) writeSocket(data []byte) (int, error) { return c.writeParts(c.socket, data) }
 
 // writeParts writes all of data, in parts that checkStall can count.
