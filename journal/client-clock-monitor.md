@@ -16,6 +16,9 @@ A cache that was [frozen while cut off](bugs/known-8-frozen-cache.md) cannot kno
 The reading has a random ID for each process, so a restart begins a new reference. A reference is replaced at most every 100 ms, and never by a late reply:
 one whose request was open during the freeze would hide it. Each freeze is added only to the ages that reach back to its detection.
 
+Python and TypeScript ask for the reading with the option `WITHCLOCK`. An earlier cache rejects that, so `FDESCRIBE` offers it only from cluster version 5.
+They keep a reference for each ID, because a load balancer can hide which cache has answered.
+
 ## Cost
 
 A reply grows by 18 bytes. `BenchmarkDecodeResponse` took 62 to 77 ns without the reading and 113 to 131 ns with it, in three runs on a shared machine, without an allocation.

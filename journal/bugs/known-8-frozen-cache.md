@@ -7,7 +7,7 @@
 - **Second fix:** a freeze that outlasts the node's connections, as a restore of its memory does, leaves no frame that echoes an earlier probe. During a source outage the node then kept its too young watermark
   although it had reconnected: 2.1 s for a true 6.1 s in `TestNodeNoticesItsFreezeOnANewConnection`. It now also compares an upstream's uptime across connections and status calls.
 - **Third fix:** a Python or TypeScript watch keeps its readings of a cache's clock across streams, and adds the time that this clock has lost to each watermark from before. `clients/testdata/watch_vectors.json` tests that.
-- **Fourth fix:** the replies to the Go client's reads and watches have a reading of that clock too ([design and cost](../client-clock-monitor.md)). `TestClientAddsFreezeOfCacheToAges` tests that.
+- **Fourth fix:** the replies to the Go client's reads and watches have a reading of that clock too ([design and cost](../client-clock-monitor.md)). `TestClientAddsFreezeOfCacheToAges` tests that. Python and TypeScript reads get one with `WITHCLOCK`, which `clients/testdata/freeze_vectors.json` tests.
 - **What remains:** a request that reaches the node before any such heartbeat or reading, as when the node is also cut off, or its memory has just been restored. It has the same state and inputs as a node that was never frozen and whose peers fell silent 1 ms ago, which must answer. Only a round trip for each read could tell them apart. A freeze of under 100 ms plus a round trip can be missed too.
 - **Test:** `TestReadsThatWaitInAFrozenCacheGetNoStaleAnswer` (without the poll it failed in 2 of 3 runs), `TestFreezeInvalidatesEveryAgeUntilTheStreamMeasuresIt`, `TestFrozenNodeGivesNewSubscriberNoEarlierWatermark`, `TestFrozenMemberGivesNoAgeUntilItsNextWatermark` and `TestCallFromBeforeAFreezeGivesNoAge`.
 - **Cost:** one `ppoll` call for each group of reads, and one connection with ten frames a second for each node. After a freeze, a node refuses until its stream has echoed a new probe.

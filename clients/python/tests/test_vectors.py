@@ -95,6 +95,33 @@ class VectorTest(unittest.TestCase):
                     actual = {"status": status, "age_ms": result.age_ms, "ttl_ms": result.ttl_ms}
                     self.assertEqual(actual, vector["expected"])
 
+    def test_freezes(self) -> None:
+        vectors = json.loads((DIRECTORY / "freeze_vectors.json").read_text())
+        description = json.dumps(VECTORS["description"] | {"accepts_with_clock": True})
+        now_ms, reply = 0, dict[str, int]()
+
+        def execute_command(name: str, *arguments: Any, **_: Any) -> Any:
+            nonlocal now_ms
+            if name == "FDESCRIBE":
+                return description
+            self.assertIn(b"WITHCLOCK", arguments)
+            now_ms, ttl_ms = reply["received_at_ms"], vectors["budget_ms"] - reply["age_ms"]
+            integers = 1, 1, reply["age_ms"], ttl_ms, 0, reply["clock_id"], reply["clock_ms"]
+            return [b"1", struct.pack("<c7Q", b"f", *integers)]
+
+        def read_clock() -> float:
+            return 1 + now_ms / 1000
+
+        for vector in vectors["freezes"]:
+            with self.subTest(vector["name"]), mock.patch.multiple(time, monotonic=read_clock, time=read_clock):
+                now_ms, redis_client = 0, create_redis_mock()
+                redis_client.execute_command = execute_command
+                client = freshpath.Client(redis_client)
+                for reply in vector["replies"]:
+                    now_ms = reply["sent_at_ms"]
+                    (result,) = client.create_session().get_many(["price:a"])
+                    self.assertEqual(isinstance(result, freshpath.Result), reply["is_fresh"], reply)
+
     def test_pages(self) -> None:
         for vector in VECTORS["pages"]:
             with self.subTest(vector["name"]):

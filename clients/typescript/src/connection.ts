@@ -1,5 +1,6 @@
 import { Command, type Cluster, type Redis } from "ioredis";
 
+import { ClockMonitor } from "./clock-monitor.js";
 import { FreshpathError, InvalidError, StaleError, UnauthorizedError } from "./errors.js";
 import type { HttpOptions } from "./event-stream.js";
 import type { Tracer } from "./tracing.js";
@@ -38,6 +39,7 @@ export const lateReplyMs = 4000;
 export interface Description {
   cluster_id: string;
   max_drift: number;
+  accepts_with_clock?: boolean;
   tables: Record<string, Table>;
   floor_names: { paths_version: number; codes: Record<string, number> };
 }
@@ -170,6 +172,7 @@ export class Connection {
   #refresh?: Refresh;
   commitSample?: ClockSample;
   commitBytesInFlight = 0;
+  readonly clockMonitor = new ClockMonitor();
 
   constructor(
     private readonly redis: Redis | Cluster,

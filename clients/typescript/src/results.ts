@@ -1,5 +1,6 @@
 // The reply to FMGET PACKED and FRANGE PACKED, and the last check of its ages.
 
+import type { Freeze } from "./clock-monitor.js";
 import type { Table } from "./connection.js";
 import { StaleError, type RefusalCode } from "./errors.js";
 import type { CommitIndex } from "./indexes.js";
@@ -46,6 +47,19 @@ export function findLabels(keys: readonly string[], reply: ReadReply): DataView 
 /** Returns 0 for a refused key. */
 export function readAsOf(labels: DataView, keyIndex: number): CommitIndex {
   return readIndex(labels, keyIndex * labelBytes + asOfOffset);
+}
+
+/** Returns the reading of the cache's clock that follows the labels with WITHCLOCK. */
+export function findClockReading(labels: DataView, keyCount: number): { clockId: number; clockMs: number } | undefined {
+  const offset = keyCount * labelBytes;
+  if (labels.byteLength === offset) return undefined;
+  return { clockId: readNumber(labels, offset), clockMs: readNumber(labels, offset + 8) };
+}
+
+/** Sums the freezes that the age of a key may span. The cache measured that no earlier than earliestMs. */
+export function sumFreezesMs(labels: DataView, keyIndex: number, freezes: readonly Freeze[], earliestMs: number): number {
+  const watermarkMs = earliestMs - readNumber(labels, keyIndex * labelBytes + ageOffset);
+  return Math.ceil(freezes.reduce((sum, each) => sum + (watermarkMs <= each.detectedAtMs ? each.lostMs : 0), 0));
 }
 
 export function listShedResults(keys: readonly string[], reply: ReadReply): StaleError[] {

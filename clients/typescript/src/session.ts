@@ -10,7 +10,9 @@ import { replyTimeoutMs } from "./event-stream.js";
 import { allPaths, followDescription, pathWritePrefix, raiseFloor, writeFloorPrefix } from "./floors.js";
 import { exportIndex, findHighestIndex, indexLimit, parseIndex, type CommitIndex } from "./indexes.js";
 import { decodePage, type Page } from "./pages.js";
-import { checkAge, findLabels, listShedResults, readAsOf, type ReadReply, type Result } from "./results.js";
+import {
+  checkAge, findClockReading, findLabels, listShedResults, readAsOf, sumFreezesMs, type ReadReply, type Result,
+} from "./results.js";
 import { encodeToken, type SessionState } from "./token.js";
 import { traceRead } from "./tracing.js";
 import { Watch, type State } from "./watch.js";
@@ -174,17 +176,19 @@ export class Session {
       tables = keys.map((key) => getTable(description, key));
     }
     commandArguments.push("PACKED");
+    if (description.accepts_with_clock) commandArguments.push("WITHCLOCK");
     const paths = this.#addFloorOptions(commandArguments, description, tables);
     if (budgetMs !== undefined) commandArguments.push("BUDGET", String(budgetMs));
+    const sentAtMs = performance.now();
     const measureMs = startStopwatch();
     const { tracer } = this.connection;
     if (!tracer) {
       const reply = await this.#sendRead(name, keys[0], commandArguments, timeoutMs, measureMs);
-      return this.#finishRead(description, keys, tables, paths, reply, measureMs);
+      return this.#finishRead(description, keys, tables, paths, reply, sentAtMs, measureMs);
     }
     const checkAges = await traceRead(tracer, name, paths, keys.length, async () => {
       const reply = await this.#sendRead(name, keys[0], commandArguments, timeoutMs, measureMs);
-      return () => this.#finishRead(description, keys, tables, paths, reply, measureMs);
+      return () => this.#finishRead(description, keys, tables, paths, reply, sentAtMs, measureMs);
     });
     return checkAges();
   }
@@ -209,6 +213,7 @@ export class Session {
     tables: Table[],
     paths: string[],
     reply: ReadReply | undefined,
+    sentAtMs: number,
     measureMs: () => number,
   ): (Result | StaleError)[] {
     if (!reply) {
@@ -225,10 +230,16 @@ export class Session {
       }
       this.#raisePathFloor(path, BigInt(highest), description);
     }
+    const reading = findClockReading(labels, keys.length);
+    const freezes = reading &&
+      this.connection.clockMonitor.observeReading(reading.clockId, reading.clockMs, sentAtMs, description.max_drift);
     const elapsedMs = Math.ceil(measureMs() / (1 - description.max_drift));
     const current = elapsedMs > limitsLeaseMs ? this.connection.getCurrentTables() : undefined;
-    return keys.map((key, i) =>
-      checkAge(key, reply[i] as Buffer | null, labels, i, elapsedMs, current && (current.get(getTableName(key)) ?? null)));
+    return keys.map((key, i) => {
+      const lostMs = reading && freezes?.length ? sumFreezesMs(labels, i, freezes, reading.clockMs - elapsedMs) : 0;
+      const table = current && (current.get(getTableName(key)) ?? null);
+      return checkAge(key, reply[i] as Buffer | null, labels, i, elapsedMs + lostMs, table);
+    });
   }
 
   /**

@@ -31,9 +31,9 @@ const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json"
 };
 
 /** Returns a Client of a fake cache, on which getReply answers FCOMMIT and FMGET. */
-function createClient(getReply?: (commandArguments: string[]) => Promise<unknown>): Client {
+function createClient(getReply?: (commandArguments: string[]) => Promise<unknown>, description = vectors.description): Client {
   const callBuffer = (name: string, commandArguments: string[]): unknown =>
-    name === "FDESCRIBE" ? Promise.resolve(JSON.stringify(vectors.description)) : getReply?.(commandArguments);
+    name === "FDESCRIBE" ? Promise.resolve(JSON.stringify(description)) : getReply?.(commandArguments);
   return new Client({ stream: {}, status: "ready", callBuffer, sendCommand: getReply } as unknown as Redis);
 }
 
@@ -92,6 +92,32 @@ for (const { name, reply, max_stale_ms: maxStaleMs, round_trip_ms: roundTripMs, 
     } else {
       const status = result.isDegraded ? "degraded" : "fresh";
       assert.deepEqual({ status, age_ms: result.ageMs, ttl_ms: result.ttlMs }, expected);
+    }
+  });
+}
+
+type ClockReply = Record<"sent_at_ms" | "received_at_ms" | "clock_id" | "clock_ms" | "age_ms", number> & { is_fresh: boolean };
+const freezeVectors = JSON.parse(readFileSync(new URL("../../../testdata/freeze_vectors.json", import.meta.url), "utf8")) as {
+  budget_ms: number;
+  freezes: Vector<{ replies: ClockReply[] }>[];
+};
+
+for (const { name, replies } of freezeVectors.freezes) {
+  await test(`freeze: ${name}`, async (context) => {
+    let [now, reply] = [0, replies[0]];
+    for (const clock of [Date, performance]) context.mock.method(clock, "now", () => now);
+    const client = createClient((command) => {
+      assert.match(String((command as unknown as { toWritable(): unknown }).toWritable()), /WITHCLOCK/);
+      now = reply.received_at_ms;
+      const label = Buffer.alloc(41 + 16, "f");
+      [1, 1, reply.age_ms, freezeVectors.budget_ms - reply.age_ms, 0, reply.clock_id, reply.clock_ms]
+        .forEach((field, i) => label.writeBigUInt64LE(BigInt(field), 1 + 8 * i));
+      return Promise.resolve([Buffer.from("1"), label]);
+    }, { ...(vectors.description as object), accepts_with_clock: true });
+    for (reply of replies) {
+      now = reply.sent_at_ms;
+      const [result] = await (await client.createSession()).getMany(["price:a"]);
+      assert.equal(!(result instanceof StaleError), reply.is_fresh, JSON.stringify(reply));
     }
   });
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 )
 
 // describedTable is what a client needs to keep session floors and to check an age again.
@@ -31,6 +32,8 @@ func executeFDescribe(c *connection, _ [][]byte) error {
 		"floor_names": cfg.ListFloorNames(),
 		// Without these, the packages of cd0fa5f would send commits that never expire, and round large indexes.
 		"accepts_expires": true, "accepts_text_indexes": true,
+		// A client sends WITHCLOCK to every cache, and one of an earlier release rejects it.
+		"accepts_with_clock": c.server.env.Endpoint.ClusterVersion.IsActive(version.Bindings),
 	})
 	if err == nil {
 		c.addValue(string(reply))

@@ -51,6 +51,8 @@ type command struct {
 	hasTextIndexes   bool
 	// isPacked selects the reply of the option PACKED.
 	isPacked bool
+	// includesClock adds a reading of the clock to its labels.
+	includesClock bool
 	// repeatCount is the number of times that some of its keys were read again.
 	repeatCount uint8
 	// start and end delimit its part of the job's literals, writes or batch items.

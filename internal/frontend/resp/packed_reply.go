@@ -29,3 +29,14 @@ func appendPackedLabel(labels []byte, answer *lookup.Answer, path *pathOutput) [
 func appendRefusedLabel(labels []byte) []byte {
 	return append(append(labels, 'r'), make([]byte, packedLabelBytes-1)...)
 }
+
+const clockReadingBytes = 2 * 8
+
+// appendClockReading appends the value of the option WITHCLOCK. The reading must follow the arrival of c.
+func (w *replyWriter) appendClockReading(labels []byte, c *command) []byte {
+	if !c.includesClock {
+		return labels
+	}
+	uptime := max(0, w.server.env.Clock.Now().Sub(w.server.startedAt))
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(labels, w.server.clockID), uint64(uptime.Milliseconds()))
+}

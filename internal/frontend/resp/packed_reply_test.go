@@ -29,3 +29,20 @@ func TestPackedReplyHasValuesAndThenLabels(t *testing.T) {
 			c.runCommand("FMGET 2 price:a stock:a PACKED BUDGET 1000"))
 	})
 }
+
+func TestPackedReplyWithClockEndsWithAReading(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
+		f.cache.SetRows("price:a", "1")
+		readClock := func() (clockID, milliseconds uint64) {
+			reply := []byte(c.runCommand("FMGET 1 price:a PACKED WITHCLOCK"))
+			require.Len(t, reply, len("[1 ]")+packedLabelBytes+clockReadingBytes)
+			reading := reply[len("[1 ")+packedLabelBytes:]
+			return binary.LittleEndian.Uint64(reading), binary.LittleEndian.Uint64(reading[8:])
+		}
+		firstID, firstMilliseconds := readClock()
+		time.Sleep(time.Second)
+		secondID, secondMilliseconds := readClock()
+		require.Equal(t, firstID, secondID)
+		require.Equal(t, firstMilliseconds+1000, secondMilliseconds)
+	})
+}

@@ -95,7 +95,8 @@ func (w *replyWriter) appendPage(j *job, c *command, now clock.Time) (freshCount
 			cursor = table.AppendCursor(cursor, item.Key, selected.IsReverse, lastSuffix, item.AsOf)
 		}
 		data = appendPackedPage(data, keyPrefix, page, rowCount, rowBytes, cursor)
-		data = appendBulk(data, appendPackedLabel(make([]byte, 0, packedLabelBytes), &item.Answer, path))
+		label := appendPackedLabel(make([]byte, 0, packedLabelBytes+clockReadingBytes), &item.Answer, path)
+		data = appendBulk(data, w.appendClockReading(label, c))
 	} else {
 		var lastSuffix []byte
 		data = appendResultStart(data, c, path.Status)

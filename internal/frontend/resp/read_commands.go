@@ -23,6 +23,7 @@ type readOptions struct {
 	includesMaxStale bool
 	hasTextIndexes   bool
 	isPacked         bool
+	includesClock    bool
 	batchOptions
 }
 
@@ -85,7 +86,7 @@ func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) 
 
 func (o *readOptions) newCommand(kind commandKind, isRESP3 bool) command {
 	return command{
-		kind: kind, isRESP3: isRESP3, isPacked: o.isPacked,
+		kind: kind, isRESP3: isRESP3, isPacked: o.isPacked, includesClock: o.includesClock,
 		includesMaxStale: o.includesMaxStale, hasTextIndexes: o.hasTextIndexes,
 	}
 }
@@ -193,6 +194,8 @@ func (o *readOptions) parseArguments(catalog *service.Catalog, arguments [][]byt
 			o.includesMaxStale, arguments = true, arguments[1:]
 		case isKeyword(name, "PACKED"):
 			o.isPacked, arguments = true, arguments[1:]
+		case isKeyword(name, "WITHCLOCK"):
+			o.includesClock, arguments = true, arguments[1:]
 		case o.query != nil:
 			if arguments, err = parseRangeOption(o.query, arguments); err != nil {
 				return err

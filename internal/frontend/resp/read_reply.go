@@ -198,9 +198,10 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 		data = append(data, path.stamp...)
 	}
 	if c.isPacked {
+		labels = w.appendClockReading(labels, c)
 		data = appendBulk(data, labels)
 	}
-	if output.data = data; cap(labels) <= maxBatchedKeys*packedLabelBytes {
+	if output.data = data; cap(labels) <= maxBatchedKeys*packedLabelBytes+clockReadingBytes {
 		output.packedLabels = labels
 	}
 	return freshCount

@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ type Server struct {
 	slotMigration atomic.Pointer[slotMigration]
 	metrics       metrics
 	startedAt     clock.Time
+	// clockID identifies the clock that counts from startedAt. It is exact as a float64.
+	clockID uint64
 
 	connections      *descriptors.ConnectionLimit
 	lastConnectionID atomic.Int64
@@ -55,6 +58,7 @@ func NewServer(
 	env := requests.Env
 	s := &Server{env: env, service: requests, assignments: assignments, serveWire: serveWire, startedAt: env.Clock.Now()}
 	s.connections = descriptors.NewConnectionLimit(descriptors.ReadBudget(true).ClientConnections)
+	s.clockID = rand.Uint64N(1 << 53)
 	s.slotMigration.Store(newSlotMigration())
 	s.notifiedClientActiveUntil.Store(int64(s.startedAt))
 	factory := promauto.With(env.Metrics)

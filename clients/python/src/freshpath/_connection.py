@@ -16,6 +16,7 @@ import redis
 from redis.client import NEVER_DECODE
 from redis.exceptions import RedisClusterException
 
+from ._clock_monitor import ClockMonitor
 from ._errors import InvalidError, UnauthorizedError
 from ._outcome import parse_outcome
 
@@ -66,6 +67,7 @@ class Description:
     paths_version: int
     floor_codes: dict[str, int]
     since_request: "Stopwatch"
+    accepts_with_clock: bool
 
     def get_table(self, key: str) -> Table:
         name, separator, _ = key.partition(":")
@@ -79,6 +81,9 @@ class Stopwatch:
 
     def __init__(self, wall_start: float | None = None) -> None:
         self._monotonic_start, self._wall_start = time.monotonic(), wall_start or time.time()
+
+    def get_monotonic_start_ms(self) -> float:
+        return 1000 * self._monotonic_start
 
     def measure_seconds(self) -> float:
         return max(time.monotonic() - self._monotonic_start, time.time() - self._wall_start)
@@ -174,6 +179,7 @@ class Connection:
         self.tracer: Any = None
         self._description: Description | None = None
         self.commit_sample: ClockSample | None = None
+        self.clock_monitor = ClockMonitor()
         # Behind a load balancer, each connection of the pool can lead to another cache.
         self._samples_by_connection: weakref.WeakKeyDictionary[Any, ClockSample] = weakref.WeakKeyDictionary()
         # The first FDESCRIBE to each cache that no call awaits, by the name of its node. It may never end.
@@ -350,5 +356,6 @@ class Connection:
             reply["floor_names"]["paths_version"],
             reply["floor_names"]["codes"],
             since_request,
+            reply.get("accepts_with_clock", False),
         )
         return self._description

@@ -1,15 +1,19 @@
 """The reply to FMGET PACKED and FRANGE PACKED, and the last check of its ages."""
 
+import math
 import struct
 from dataclasses import dataclass
 from typing import Any
 
+from ._clock_monitor import Freeze
 from ._connection import LIMITS_LEASE_SECONDS, Description
 from ._errors import RefusalCode, StaleError
 
 # The status, version, as_of, age_ms, ttl_ms and max_stale_ms of one key.
 LABEL = struct.Struct("<c5Q")
 AS_OF_INDEX = 2
+# The ID and the milliseconds of the cache's clock, which follow the labels with WITHCLOCK.
+CLOCK_READING = struct.Struct("<2Q")
 UNCONFIRMED_REASON = b"deadline_exceeded the reply is late, and the configuration may have changed since"
 
 
@@ -37,13 +41,24 @@ def get_only_result(results: list[Result | StaleError]) -> Result:
     return result
 
 
-def split_reply(reply: list[Any], key_count: int) -> tuple[list[Any], list[tuple[Any, ...]]]:
-    """Return the value and the label of each key."""
+def split_reply(reply: list[Any], key_count: int) -> tuple[list[Any], list[tuple[Any, ...]], tuple[int, ...] | None]:
+    """Return the value and the label of each key, and the CLOCK_READING."""
     if len(reply) != key_count + 1:
         # A read that the cache has shed has only a refused result for each key, or is one for a page.
         results = reply if len(reply) == key_count else [reply]
-        return [result[1] for result in results], [(b"r", 0, 0, 0, 0, 0)] * key_count
-    return reply[:-1], list(LABEL.iter_unpack(reply[-1]))
+        return [result[1] for result in results], [(b"r", 0, 0, 0, 0, 0)] * key_count, None
+    packed, label_bytes = reply[-1], key_count * LABEL.size
+    reading = CLOCK_READING.unpack_from(packed, label_bytes) if len(packed) > label_bytes else None
+    return reply[:-1], list(LABEL.iter_unpack(packed[:label_bytes])), reading
+
+
+def add_freezes(labels: list[tuple[Any, ...]], freezes: tuple[Freeze, ...], earliest_ms: int) -> list[tuple[Any, ...]]:
+    """Add to each age the freezes that it may span. The cache measured them no earlier than earliest_ms."""
+    corrected = []
+    for status, version, as_of, age_ms, ttl_ms, max_stale_ms in labels:
+        lost_ms = math.ceil(sum(each.lost_ms for each in freezes if earliest_ms - age_ms <= each.detected_at_ms))
+        corrected.append((status, version, as_of, age_ms + lost_ms, ttl_ms - lost_ms, max_stale_ms))
+    return corrected
 
 
 def apply_current_limits(

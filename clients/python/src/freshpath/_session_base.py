@@ -13,7 +13,7 @@ from ._connection import LIMITS_LEASE_SECONDS, Connection, Description, Stopwatc
 from ._cookies import CookieCodec
 from ._errors import ConflictError, ForeignSessionError, InvalidError, StaleError
 from ._floors import ALL_PATHS, PATH_WRITE_PREFIX, WRITE_FLOOR_PREFIX, follow_description, raise_floor
-from ._results import AS_OF_INDEX, Result, apply_current_limits, check_ages, split_reply
+from ._results import AS_OF_INDEX, Result, add_freezes, apply_current_limits, check_ages, split_reply
 from ._token import encode_token
 from ._watch import Watch
 
@@ -62,7 +62,7 @@ class SessionBase:
         self, description: Description, paths: list[str], budget_ms: int | None
     ) -> list[str | bytes | int]:
         options = self._list_floor_options(description, dict.fromkeys(paths))
-        options.append(b"PACKED")
+        options += (b"PACKED", b"WITHCLOCK") if description.accepts_with_clock else (b"PACKED",)
         if budget_ms is not None:
             check_budget(budget_ms)
             options += (b"BUDGET", budget_ms)
@@ -72,7 +72,12 @@ class SessionBase:
         self, description: Description, keys: list[str], paths: list[str], reply: Any, stopwatch: Stopwatch
     ) -> list[Result | StaleError]:
         as_ofs = dict.fromkeys(paths, 0)
-        values, labels = split_reply(reply, len(keys))
+        values, labels, reading = split_reply(reply, len(keys))
+        if reading is not None:
+            clock_id, clock_ms = reading
+            monitor, sent_at_ms = self._connection.clock_monitor, stopwatch.get_monotonic_start_ms()
+            if freezes := monitor.observe_reading(clock_id, clock_ms, sent_at_ms, description.max_drift):
+                labels = add_freezes(labels, freezes, clock_ms - math.ceil(1000 * stopwatch.measure_seconds()))
         for path, label in zip(paths, labels, strict=True):
             if label[AS_OF_INDEX] > as_ofs[path]:
                 as_ofs[path] = label[AS_OF_INDEX]
