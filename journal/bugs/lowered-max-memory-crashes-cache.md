@@ -1,4 +1,4 @@
-# Lowering `cache.max_memory` crashes a supervised cache (open)
+# Lowering `cache.max_memory` crashes a supervised cache
 
 - **Found by:** an independent test (model-labelled), from reading [this fix](supervised-nodes-each-take-whole-host.md).
 - **Promise:** `config apply` resizes a running cache.
@@ -6,4 +6,5 @@
 - **Result:** the cache panics in `window.compactOldest`, with `index out of range`.
 - **Repeats:** 2 of 2 with values of 20 KB, and 0 of 3 with a few bytes. The script states the share in the environment, in place of a small host.
 - **Cause:** `divideMemory` lowers `shareBytes` at once, and the eviction follows. Meanwhile `ComputeWindowLimit` is negative, so `limitBytes` empties the window and compacts past its end.
-- **Suggested fix:** bound the limit from below by the new spare memory.
+- **Fix:** the new spare memory bounds the limit from below.
+- **Test:** `TestWindowKeepsItsLimitWhileEntriesExceedTheShare`.

@@ -89,11 +89,17 @@ func (s *store) divideMemory(env *environment.Environment, maxBytes int64) int64
 	return entryBytes
 }
 
+// computeUnusedBytes returns what residentBytes leaves of the share. A resize lowers the share before it evicts, so
+// residentBytes can exceed it.
+func (s *store) computeUnusedBytes(residentBytes int64) int {
+	return int(min(s.hostBytes-residentBytes, max(s.shareBytes.Load()-residentBytes, s.spareBytes.Load())))
+}
+
 // ComputeWindowLimit makes the windows of all views share one limit. Each may use what the others leave, and at
 // least an equal part. The caller holds the store's lock.
 func (d *dataset) ComputeWindowLimit() int {
 	// A window can shrink at once, so it may use the memory of entries that do not exist yet.
-	spareBytes := int(d.store.shareBytes.Load() - d.store.GetStatistics().ResidentBytes)
+	spareBytes := d.store.computeUnusedBytes(d.store.GetStatistics().ResidentBytes)
 	if d.view == nil {
 		return min(d.store.maxWindowBytes, spareBytes/baseWindowDivisor)
 	}

@@ -224,3 +224,14 @@ func TestShareOfHostBoundsOnlySpareMemory(t *testing.T) {
 	require.EqualValues(t, minSpareBytes, s.spareBytes.Load())
 	require.Equal(t, minReplyBytes, env.ReplyMemory.GetMaxBytes())
 }
+
+func TestWindowKeepsItsLimitWhileEntriesExceedTheShare(t *testing.T) {
+	s := &store{hostBytes: 12 << 30}
+	s.shareBytes.Store(minSpareBytes + 64<<20)
+	s.spareBytes.Store(minSpareBytes)
+	for residentBytes, expected := range map[int64]int64{
+		0: minSpareBytes + 64<<20, 4 << 30: minSpareBytes, 12<<30 - 1000: 1000,
+	} {
+		require.EqualValues(t, expected, s.computeUnusedBytes(residentBytes), "residentBytes=%d", residentBytes)
+	}
+}
