@@ -4,10 +4,12 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -28,9 +30,14 @@ const (
 	shareDivisor, shareFactor, minAdmittedShare = 16, 1.5, 1.0 / 32
 	// The share does not fall in an interval in which the age of the stream falls by minAgeGain.
 	minAgeGain = shareInterval / 2
-	// Without a current cache in another region, the lag can be that of the source or of a partition. The share then
-	// stops falling after maxOnsetSilence, and the limit ends after maxPeerSilence.
-	maxOnsetSilence, maxPeerSilence = 3 * time.Second, 10 * time.Second
+	// The share falls after minCongestedCount congested intervals at whose end another region still sends, without an
+	// uncongested one between them. A pause or a partition has fewer.
+	minCongestedCount = 3
+	// One suffices within maxHealedDuration of the end of a partition, when the stream's backlog begins to arrive.
+	// In a partition, the survey finds no other region for minPartitionDuration.
+	minPartitionDuration, maxHealedDuration = 2 * time.Second, 4 * time.Second
+	// Without such a cache, the lag can be that of the source or of a partition, so the limit ends after maxPeerSilence.
+	maxPeerSilence = 10 * time.Second
 	// maxOwnLag is what a cache may add to the age of its upstream without being the cause of its lag.
 	maxOwnLag = 200 * time.Millisecond
 )
@@ -49,6 +56,10 @@ type linkShare struct {
 	refusedShare float64
 	// peerSeenAt is when the survey last found a current cache in another region.
 	peerSeenAt time.Time
+	// healedAt is the last time at which that followed a partition, and surveyedSince the start of the survey.
+	healedAt, surveyedSince time.Time
+	// peers holds each that it has found.
+	peers []*routing.Peer
 	// These count the reads that have ended in the current interval.
 	readCount, lateCount int
 	// meanReplyBytes is the moving average of the answered reads, or zero before the first.
@@ -61,10 +72,34 @@ func (s *linkShare) admitRead() bool {
 	return rand.Float64() >= s.refusedShare
 }
 
-func (s *linkShare) recordRemotePeer() {
+func (s *linkShare) recordRemotePeer(peer *routing.Peer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.peerSeenAt = time.Now()
+	if min(time.Since(s.peerSeenAt), time.Since(s.surveyedSince)) >= minPartitionDuration {
+		s.healedAt = time.Now()
+	}
+	if s.peerSeenAt = time.Now(); !slices.Contains(s.peers, peer) {
+		s.peers = append(s.peers, peer)
+	}
+}
+
+func (s *linkShare) beginSurvey() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.surveyedSince = time.Now()
+}
+
+func (s *linkShare) followsPartition() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.healedAt) <= maxHealedDuration
+}
+
+// isLinkAlive reports whether another region sends anything, also replies that are too late for a read or a survey.
+func (s *linkShare) isLinkAlive() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.peers, func(peer *routing.Peer) bool { return peer.IsConnected() && !peer.IsSilent() })
 }
 
 // recordRead follows a delegation or an escalation.
@@ -113,14 +148,22 @@ func (d *dataset) adjustLinkShare(ctx context.Context) {
 	defer share.scaleAdmittedShare(math.Inf(1))
 	share.endInterval()
 	var congestedAt time.Time
-	for previousAge := d.measureAge(); watch.Sleep(ctx, shareInterval); {
+	for previousAge, congestedCount := d.measureAge(), 0; watch.Sleep(ctx, shareInterval); {
 		age := d.measureAge()
-		switch isCongested, isTimely, peerSilence := share.endInterval(); {
+		isCongested, isTimely, peerSilence := share.endInterval()
+		if !isCongested {
+			congestedCount = 0
+		} else if share.followsPartition() {
+			congestedCount = minCongestedCount
+		} else if share.isLinkAlive() {
+			congestedCount++
+		}
+		switch {
 		case peerSilence >= maxPeerSilence:
 			share.scaleAdmittedShare(math.Inf(1))
 		case isTimely && time.Since(congestedAt) >= shareHoldDuration:
 			share.scaleAdmittedShare(shareFactor)
-		case isCongested && previousAge-age < minAgeGain && peerSilence < maxOnsetSilence && d.isLagFromOutsideRegion(ctx):
+		case congestedCount >= minCongestedCount && previousAge-age < minAgeGain && d.isLagFromOutsideRegion(ctx):
 			share.scaleAdmittedShare(1.0 / shareDivisor)
 			congestedAt = time.Now()
 		}

@@ -65,7 +65,7 @@ func (c *testCluster) offerLinkReads(seconds int) (freshCount, finalCount int) {
 
 func TestLateRemoteReadsYieldTheLinkToTheStream(t *testing.T) {
 	runWithLaggingRegion(t, 2*linkBytesPerSecond/linkReadRate, true, func(t *testing.T, c *testCluster, link *testenv.SharedLink) {
-		c.offerLinkReads(5)
+		c.offerLinkReads(5 + minCongestedCount)
 		link.ByteCount.Store(0)
 		freshCount, finalCount := c.offerLinkReads(5)
 		require.Less(t, link.ByteCount.Load(), int64(5*linkBytesPerSecond/2))
@@ -83,6 +83,19 @@ func TestRemoteReadsThatFitTheLinkAreAllServed(t *testing.T) {
 	runWithLaggingRegion(t, linkBytesPerSecond/linkReadRate/2, true, func(t *testing.T, c *testCluster, _ *testenv.SharedLink) {
 		freshCount, _ := c.offerLinkReads(10)
 		require.Equal(t, 10*linkReadRate, freshCount)
+	})
+}
+
+func TestBriefDelayOfRemoteReadsLimitsNoReads(t *testing.T) {
+	runWithLaggingRegion(t, linkBytesPerSecond/linkReadRate/2, true, func(t *testing.T, c *testCluster, _ *testenv.SharedLink) {
+		time.AfterFunc(2*time.Second, func() {
+			// The reads of the link queue behind this value for 0.7 s.
+			c.model.commitWrite("strict:large", strings.Repeat("v", linkBytesPerSecond*7/10))
+			time.Sleep(300 * time.Millisecond)
+			c.readKey(0, "strict:large", 0)
+		})
+		_, finalCount := c.offerLinkReads(10)
+		require.Zero(t, finalCount)
 	})
 }
 

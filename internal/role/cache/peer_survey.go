@@ -100,6 +100,7 @@ func (d *dataset) surveyPeers() {
 	defer adjustment.Wait()
 	ctx, cancel := context.WithCancel(d.ctx)
 	defer cancel()
+	d.linkShare.beginSurvey()
 	adjustment.Go(func() { d.adjustLinkShare(ctx) })
 	nodeClock, delay := d.cache.env.Clock, time.Duration(0)
 	var earliestEndAt, expiresAt clock.Time
@@ -171,7 +172,7 @@ func (d *dataset) pollPeers() (result surveyResult) {
 		}
 		if result.peers = append(result.peers, peer); nodes[i].Region != current.self.Region {
 			result.remotePeerCount++
-			d.linkShare.recordRemotePeer()
+			d.linkShare.recordRemotePeer(peer)
 		}
 	}
 	return result

@@ -20,7 +20,6 @@ func FuzzFeed(f *testing.F) {
 	f.Add(uint16(40_000), uint16(20_000), uint16(50_000), int32(-1))
 	f.Add(uint16(100), uint16(9), uint16(9), int32(30))
 	f.Add(uint16(40_023), uint16(39), uint16(93), int32(54))
-	f.Add(uint16(40_023), uint16(39), uint16(93), int32(54))
 	f.Fuzz(func(t *testing.T, length, fragmentBytes, bufferBytes uint16, changedOffset int32) {
 		clientSocket, serverSocket := net.Pipe()
 		defer func() { _, _ = clientSocket.Close(), serverSocket.Close() }()
@@ -51,9 +50,6 @@ func FuzzFeed(f *testing.F) {
 			}
 			if err != nil {
 				// AcquireSpace requires that ReadFed has consumed the earlier input.
-				break
-			}
-			if err != nil {
 				break
 			}
 		}
