@@ -1,4 +1,4 @@
-# A partition in two steps stops the failover of Go clients for 10 s (open)
+# A partition in two steps stops the failover of Go clients for 10 s
 
 - **Found by:** a model-labelled test of a7a670de. It is a regression: b923b30d answers every read.
 - **Promise:** the Go client avoids stale caches and fails over to other regions (K3).
@@ -6,4 +6,7 @@
 - **Effect:** every read gets the final refusal `no_token` from about 1 s to 10 s after the partition.
 - **Repeats:** 4 of 4 runs. Script: `overload/partition-in-two-steps-stops-client-failover`.
 - **Cause:** delegations that time out within `maxOnsetSilence` count as congestion. `applyPolicy` then replaces every retryable refusal with `no_token`, also that of an admitted read, until `maxPeerSilence`.
-- **Suggested fix:** require a late answer, and not only timeouts, before the share falls. Or leave the refusals retryable while no remote peer replies. Both need a run of `overload/remote-reads-keep-region-stale`.
+- **Fix:** the share falls only after three congested intervals in which another region still sends, or after one that follows the end of a partition.
+- **Failed:** requiring a reply to the survey in each of those intervals, since the congestion delays that too; and three intervals after a partition as well, with which the region recovered in 1 of 3 runs.
+- **Cost:** after the outage of 5 s in [the collapse](remote-reads-keep-region-stale.md), the region was current within 30 s in 1 of 3 runs, against 2 of 2 beside them with the earlier rule.
+- **Test:** `TestBriefDelayOfRemoteReadsLimitsNoReads`. The script passed afterwards. `TestLateRemoteReadsYieldTheLinkToTheStream` now allows for the later start.

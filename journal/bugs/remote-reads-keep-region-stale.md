@@ -7,4 +7,4 @@
 - **Fix:** a cache whose remote reads are late, while its region falls behind, admits few of them, and its refusals are final ([design and figures](../recovery-load.md#reads-of-a-lagging-region)). Neither a probe nor a failed crossing is repeated at once.
 - **Test:** `link_share_test.go` in `internal/role/cache`, `TestRepeatedProbeHasNoEntries` and `TestFailedCrossingIsNotRepeatedWhileRelayAwaitsLargeFrame`. Each shows one rule. They have no TCP, so none shows the collapse itself.
 - **Cost:** until the region is current, about 97% of the reads past their budget are refused, also where the link could carry a third of them. A cache that mistakes slow remote caches for a congested link refuses such reads until its stream is current, or for up to 24 s after the last late ones.
-- **Still open:** after the outage of 5 s, the region was current within 10 s in 4 of 4 runs. After one of 14 s it took about 18 s, and the link was half idle for 8 of them. On saturated cores that took about 30 s, and the region then fell behind again. The script now has that outage.
+- **Still open:** after the outage of 5 s, the region was current within 10 s in 4 of 4 runs. After one of 14 s it took about 18 s, and the link was half idle for 8 of them. On saturated cores that took about 30 s, and the region then fell behind again. Those figures precede [a later start of the limit](partition-in-two-steps-stops-client-failover.md), with which the outage of 5 s can still end in a collapse. The link then stays saturated although 96% of the reads are refused, so another sender remains.

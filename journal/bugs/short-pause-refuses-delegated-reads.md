@@ -1,4 +1,4 @@
-# A pause of 1 s makes a lagging region refuse its delegated reads for 20 s (open)
+# A pause of 1 s makes a lagging region refuse its delegated reads for 20 s
 
 - **Found by:** a model-labelled test of a7a670de. It is a regression: b923b30d answers all 200 of the script's reads.
 - **Promise:** a lagging cache delegates its reads to a current one (C33), and reads are highly available (B13).
@@ -6,4 +6,4 @@
 - **Effect:** about 94% of the reads get the final refusal `no_token` for 15 s, and all are served again after about 21 s.
 - **Repeats:** 3 of 3 runs with the pause. Script: `overload/short-pause-refuses-delegated-reads`.
 - **Cause:** one interval with late reads counts as congestion in `adjustLinkShare`, and the share then stays low for `shareHoldDuration`. The test `isSmall` never holds for a stream that delivers no bytes.
-- **Suggested fix:** lower the share only after several congested intervals in a row, and end the limit if the stream has received nothing for some seconds in which the admitted reads were timely.
+- **Fix and test:** those of [the partition in two steps](partition-in-two-steps-stops-client-failover.md). The script passed afterwards.
