@@ -200,8 +200,9 @@ export class Session {
     const call = this.connection.callRead(name, firstKey, commandArguments) as Promise<ReadReply>;
     const reply = await waitWithTimeout(call, timeoutMs, translateError);
     if (reply && measureMs() > lateReplyMs) {
-      // After a failure, #finishRead refuses the reply.
-      await this.connection.confirmLimits(timeoutMs - measureMs()).catch(() => undefined);
+      // Only a pause of the process lets a reply pass the timeout. After a failure, #finishRead refuses the reply.
+      const remainingMs = timeoutMs - measureMs();
+      await this.connection.confirmLimits(remainingMs > 0 ? remainingMs : lateReplyMs).catch(() => undefined);
     }
     return reply;
   }
