@@ -86,3 +86,13 @@ These fixes changed the leader's check before each proposal, the consensus trans
 | Pipelined `SET`/s | 146,671, 148,765, 171,999 | 154,416, 160,205, 166,472 | 1.08 |
 
 Each median is inside the earlier commit's range.
+
+## From 681ca51c to 60f5695e
+
+`scripts/measure-fleet-shape`, alternately on one machine. Every run was 100.00% fresh.
+
+| load | 681ca51c | 60f5695e | ratio of medians |
+| --- | --- | --- | --- |
+| The fleet shape, fresh requests/s per server core | 13,953, 13,378, 14,877 | 13,292, 14,518, 13,428 | 0.96 |
+
+That median is inside the earlier commit's range. The Redis protocol, HTTP and the other clients were not timed.
