@@ -1,0 +1,9 @@
+# An HTTP watcher that reads above 64 KiB/s is reset (open)
+
+- **Found by:** an independent test (model-labelled). 8272c506 introduced it.
+- **Promise:** under memory pressure, a watcher that accepts at least 64 KiB/s keeps its connection.
+- **Trigger:** 300 HTTP clients on loopback watch a row of 1 MiB, and read every 50 ms at a constant rate.
+- **Result:** 50 of 60 and 72 of 75 readers of 80 KiB/s were reset, and in one run 6 of 60 readers of 200 KiB/s. b923b30d and the control reset none.
+- **Cause,** from reading the code: `Window.isTooSlow` requires 64 KiB in each single second. The peer's kernel opens its window in larger steps, which can be over a second apart.
+- **Suggested fix:** credit a step with a second for each 64 KiB, up to a few seconds. Or document the rate that holds.
+- **Script:** `clients/steady-watcher-is-reset`.
