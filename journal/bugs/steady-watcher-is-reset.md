@@ -5,5 +5,6 @@
 - **Trigger:** 300 HTTP clients on loopback watch a row of 1 MiB, and read every 50 ms at a constant rate.
 - **Result:** 50 of 60 and 72 of 75 readers of 80 KiB/s were reset, and in one run 6 of 60 readers of 200 KiB/s. b923b30d and the control reset none.
 - **Cause,** from reading the code: `Window.isTooSlow` requires 64 KiB in each single second. The peer's kernel opens its window in larger steps, which can be over a second apart.
-- **Suggested fix:** credit a step with a second for each 64 KiB, up to a few seconds. Or document the rate that holds.
+- **Failed fix:** a second of credit for each 64 KiB of a step, up to 4 s. It still reset 57 of 75 and 47 of 60 readers of 80 KiB/s, and no faster one.
+- **Suggested fix:** document that the rule is 64 KiB in each second, as TCP reports it, so that a reader needs several times that rate.
 - **Script:** `clients/steady-watcher-is-reset`.
