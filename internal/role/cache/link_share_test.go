@@ -65,7 +65,7 @@ func (c *testCluster) offerLinkReads(seconds int) (freshCount, finalCount int) {
 
 func TestLateRemoteReadsYieldTheLinkToTheStream(t *testing.T) {
 	runWithLaggingRegion(t, 2*linkBytesPerSecond/linkReadRate, true, func(t *testing.T, c *testCluster, link *testenv.SharedLink) {
-		c.offerLinkReads(5 + minCongestedCount)
+		c.offerLinkReads(8)
 		link.ByteCount.Store(0)
 		freshCount, finalCount := c.offerLinkReads(5)
 		require.Less(t, link.ByteCount.Load(), int64(5*linkBytesPerSecond/2))
