@@ -25,3 +25,4 @@ A reply grows by 18 bytes. `BenchmarkDecodeResponse` took 62 to 77 ns without th
 
 The client cannot tell when between two replies the freeze was. It therefore adds it to the first watermark after it, even if the cache has recovered, and can refuse that one.
 A freeze of less than a round trip plus 0.8% of the time since the last read is within the drift bound, and is missed.
+Python and TypeScript miss up to 10%, because [a time daemon can slew their clocks](bugs/slewed-client-refuses-healthy-reads.md).

@@ -1,6 +1,8 @@
 // Detects that the clock of a cache has stood still between two replies (journal/client-clock-monitor.md).
 
 const roundingMs = 2;
+/** A time daemon can slew performance.now by this fraction. A cache's clock ignores slewing. */
+const maxSlew = 0.1;
 const referenceIntervalMs = 100;
 const maxFreezeCount = 8;
 const maxClockCount = 4096;
@@ -24,7 +26,7 @@ export class ClockMonitor {
     }
     const localMs = sentAtMs - previous.receivedAtMs;
     const cacheMs = clockMs - previous.clockMs;
-    const maxLocalMs = Math.max(0, (cacheMs + roundingMs) * (1 + maxDrift) / (1 - maxDrift));
+    const maxLocalMs = Math.max(0, (cacheMs + roundingMs) * (1 + maxSlew) * (1 + maxDrift) / (1 - maxDrift));
     let { freezes } = previous;
     if (localMs <= maxLocalMs && localMs < referenceIntervalMs) return freezes;
     const receivedAtMs = performance.now();

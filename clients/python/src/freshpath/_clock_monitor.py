@@ -4,6 +4,8 @@ import time
 from typing import NamedTuple
 
 ROUNDING_MS = 2
+# A time daemon can slew time.monotonic by this fraction. A cache's clock ignores slewing.
+MAX_SLEW = 0.1
 REFERENCE_INTERVAL_MS = 100
 MAX_FREEZE_COUNT = 8
 MAX_CLOCK_COUNT = 4096
@@ -39,7 +41,7 @@ class ClockMonitor:
             return ()
         previous_clock_ms, previous_sent_at_ms, previous_received_at_ms, freezes = previous
         local_ms, cache_ms = sent_at_ms - previous_received_at_ms, clock_ms - previous_clock_ms
-        max_local_ms = max(0, (cache_ms + ROUNDING_MS) * (1 + max_drift) / (1 - max_drift))
+        max_local_ms = max(0, (cache_ms + ROUNDING_MS) * (1 + MAX_SLEW) * (1 + max_drift) / (1 - max_drift))
         if local_ms <= max_local_ms and local_ms < REFERENCE_INTERVAL_MS:
             return freezes
         now_ms = 1000 * time.monotonic()
