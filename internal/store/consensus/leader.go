@@ -90,11 +90,19 @@ func (n *Node) attachTrust(response *raftpb.Message) {
 
 func (n *Node) observeFollowerMessage(message *raftpb.Message) {
 	follower := n.getFollower(message.GetFrom())
-	follower.awaitsResponse = follower.awaitsResponse && message.GetType() != raftpb.MsgAppResp
+	if message.GetType() == raftpb.MsgAppResp && follower.isResponseToLastEntries(message) {
+		follower.awaitsResponse = false
+	}
 	follower.responsiveEndTick, follower.isTrusted = n.tickCount+responsiveTicks, message.GetVote() == trustedMark
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		follower.recordLoad(message)
 	}
+}
+
+// isResponseToLastEntries excludes the responses to earlier appends. After a gap in its log, a member rejects each
+// append that precedes the probe on the connection, which takes many seconds on a slow link.
+func (f *followerState) isResponseToLastEntries(response *raftpb.Message) bool {
+	return response.GetIndex() == f.entriesIndex || !response.GetReject() && response.GetIndex() > f.entriesIndex
 }
 
 // admitAppend withholds an append without entries if a proposal follows at once, or if it has no new commit index and

@@ -390,6 +390,19 @@ func TestRepeatedProbeHasNoEntries(t *testing.T) {
 		time.Sleep(2 * responsiveTicks * tickInterval)
 		require.NoError(c.T, process.callLoop(sendProbes))
 		require.Equal(c.T, []int{1, 0, 0, 0, 0, 0}, entryCounts)
+		countEntriesAfterResponse := func(index uint64, isRejection bool) []int {
+			entryCounts = nil
+			require.NoError(c.T, process.callLoop(func() error {
+				process.observeFollowerMessage(&raftpb.Message{
+					Type: raftpb.MsgAppResp.Enum(), From: new(computeMemberID(stopped.name)), Index: &index, Reject: &isRejection,
+				})
+				return sendProbes()
+			}))
+			return entryCounts
+		}
+		require.Equal(c.T, []int{0, 0, 0}, countEntriesAfterResponse(20, true), "rejection of an earlier append")
+		require.Equal(c.T, []int{0, 0, 0}, countEntriesAfterResponse(0, false), "acknowledgement of an earlier append")
+		require.Equal(c.T, []int{1, 0, 0}, countEntriesAfterResponse(1, true), "rejection of the probe")
 		c.start(stopped)
 		c.waitForConvergence(c.members...)
 	})
