@@ -9,7 +9,7 @@
 - **Origin of the gap:** it occurred in 2 of 9 runs without an injected one. In the first, the member ignored 18 entries on a connection that stayed open. Probably `sharesHistory` had expired, because it needs a tip on the control lane every 3 s. That was not traced.
 - **Fix:** only a response to the last entries clears `awaitsResponse`.
 - **Test:** `TestRepeatedProbeHasNoEntries`.
-- **Still open:** the appends behind a gap cross the link and are discarded, and the probe waits behind them. After a gap, recovery takes 15 to 30 s. The script can therefore still fail.
+- **Still open:** the appends behind a gap cross the link and are discarded, and the probe waits behind them. After a gap, recovery takes 15 to 30 s. The script can therefore still fail. In the slowest fixed run, most refusals were retryable again 10 to 15 s after the outage, and clients took 330 to 350 KB/s for 10 s. Probably the limit had ended at `maxPeerSilence`.
 
 ## Measurement
 The script ran on four cores, which were 21% to 78% idle. A temporary build logged each append, and `ss` sampled the region's sockets every second. To force the gap, that build discarded one append 3.5 s after the outage.

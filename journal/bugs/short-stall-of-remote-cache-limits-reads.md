@@ -7,3 +7,4 @@
 - **Repeats:** 2 of 2 phases with a stall of 1.5 s, and 1 of 2 with 2 s. Stalls of 1 s and of 2.5 to 8 s caused none, nor did an added delay of 300 or 480 ms.
 - **Cause:** with the survey's own timeout and delay of 400 ms each, such a stall reaches `minPartitionDuration`. Then `followsPartition` lets the one interval with the stalled reads lower the share for `shareHoldDuration`. With `followsPartition` always false, there was no such refusal.
 - **Suggested fix:** after `healedAt`, count only late reads that started after it. Measure its cost in [the collapse](remote-reads-keep-region-stale.md).
+- **Gap in the tests:** `TestLateRemoteReadsYieldTheLinkToTheStream` passes through `followsPartition`, although it has no partition: the congestion delays the survey. It passes with `minCongestedCount` 30, and fails without `followsPartition`, when the limit starts after 9 s instead of 5 s. So it does not test the rule of three intervals.
