@@ -109,12 +109,20 @@ type Cache struct {
 }
 
 // defaultCoalescingDelay is not in default.yaml, whose keys must be valid under every cluster version.
-const defaultCoalescingDelay = 500 * time.Microsecond
+const defaultCoalescingDelay = time.Millisecond
 
 // GetCoalescingDelay returns how long a request may wait to share a wakeup with those of other connections.
 func (c *Cache) GetCoalescingDelay() time.Duration {
 	if c.CoalescingDelay == nil {
 		return defaultCoalescingDelay
+	}
+	return *c.CoalescingDelay
+}
+
+// GetMinCoalescingDelay returns the limit of that wait at a high rate of requests. It is lower only for the default.
+func (c *Cache) GetMinCoalescingDelay() time.Duration {
+	if c.CoalescingDelay == nil {
+		return defaultCoalescingDelay / 2
 	}
 	return *c.CoalescingDelay
 }

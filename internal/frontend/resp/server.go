@@ -95,8 +95,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	defer watching.Wait()
 	watching.Go(func() { s.watchAssignments(ctx) })
 	swept := delivery.NewListener(listener, s.env.Clock, s.startedAt, &s.env.ReplyMemory, s.countDrop)
-	getMaxDelay := func() time.Duration { return s.env.Config.Load().Cache.GetCoalescingDelay() }
-	swept.NodeName, swept.Loops = s.env.Self.Name, &eventloop.Group{GetMaxDelay: getMaxDelay}
+	swept.NodeName, swept.Loops = s.env.Self.Name, &eventloop.Group{
+		GetMaxDelay: func() time.Duration { return s.env.Config.Load().Cache.GetCoalescingDelay() },
+		GetMinDelay: func() time.Duration { return s.env.Config.Load().Cache.GetMinCoalescingDelay() },
+	}
 	wire.AcceptConnections(ctx, swept, s.connections, s.serveSocket)
 }
 

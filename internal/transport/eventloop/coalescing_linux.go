@@ -13,7 +13,12 @@ const (
 	// rateWindow, and stops below stopEventCount.
 	startEventCount, stopEventCount = 2.0, 1.5
 	rateWindow                      = 20 * time.Millisecond
-	// A gap between two events of a socket is short if it is below shortGapIntervals. Each short gap raises the socket's
+	// Between the two delays of the Group, the interval is the time of targetEventCount events.
+	targetEventCount = 8
+	// Sparse sockets leave the coalescer after it has been unused for returnDelay. A move takes two system calls, and
+	// a rate near the thresholds would repeat it for most events.
+	returnDelay = time.Second
+	// A gap between two events of a socket is short if it is below shortGapIntervals of minDelay. Each short gap raises the socket's
 	// score, and each other lowers it. The socket is rapid from maxGapScore on, until the score is zero again.
 	shortGapIntervals = 8
 	maxGapScore       = 6
@@ -23,8 +28,10 @@ const (
 // epoll instance of their own, which the loop's instance watches only while the timer is not in use.
 type coalescer struct {
 	descriptor, timerDescriptor int
-	// interval is zero while the loop does not coalesce. maxDelay is that of the Group.
-	interval, maxDelay time.Duration
+	// interval is zero while the loop does not coalesce. minDelay is that of the Group.
+	interval, minDelay time.Duration
+	// keepsSocketsUntil is returnDelay after interval was last positive.
+	keepsSocketsUntil time.Duration
 	// eventCount is that of sparse sockets since windowStartedAt.
 	eventCount      int
 	windowStartedAt time.Duration
@@ -39,8 +46,8 @@ type gapHistory struct {
 	isRapid     bool
 }
 
-func (h *gapHistory) recordEvent(now, maxDelay time.Duration) {
-	if now-h.lastEventAt < shortGapIntervals*maxDelay {
+func (h *gapHistory) recordEvent(now, minDelay time.Duration) {
+	if now-h.lastEventAt < shortGapIntervals*minDelay {
 		h.score = min(h.score+1, maxGapScore)
 	} else {
 		h.score = max(h.score-1, 0)
@@ -51,11 +58,17 @@ func (h *gapHistory) recordEvent(now, maxDelay time.Duration) {
 // selectInterval ends a rateWindow.
 func (c *coalescer) selectInterval(now, maxDelay time.Duration) time.Duration {
 	eventsPerInterval := float64(c.eventCount) * float64(maxDelay) / float64(now-c.windowStartedAt)
-	c.eventCount, c.windowStartedAt, c.maxDelay = 0, now, maxDelay
-	if eventsPerInterval >= startEventCount || c.interval > 0 && eventsPerInterval >= stopEventCount {
-		return maxDelay
+	c.eventCount, c.windowStartedAt = 0, now
+	if eventsPerInterval < stopEventCount || c.interval == 0 && eventsPerInterval < startEventCount {
+		return 0
 	}
-	return 0
+	c.keepsSocketsUntil = now + returnDelay
+	return min(maxDelay, max(c.minDelay, time.Duration(float64(maxDelay)*targetEventCount/eventsPerInterval)))
+}
+
+// acceptsSocket reports whether a sparse socket belongs in the coalescer. isMember says that it is there.
+func (c *coalescer) acceptsSocket(now time.Duration, isMember bool) bool {
+	return c.interval > 0 || isMember && now < c.keepsSocketsUntil
 }
 
 // updateInterval follows each round.
@@ -64,7 +77,11 @@ func (l *loop) updateInterval(g *Group, now time.Duration) {
 	if now-c.windowStartedAt < rateWindow || g.GetMaxDelay == nil {
 		return
 	}
-	interval := c.selectInterval(now, g.GetMaxDelay())
+	maxDelay := g.GetMaxDelay()
+	if c.minDelay = maxDelay; g.GetMinDelay != nil {
+		c.minDelay = g.GetMinDelay()
+	}
+	interval := c.selectInterval(now, maxDelay)
 	if (interval > 0) != (c.interval > 0) {
 		event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: sparseEvent}
 		if interval > 0 {

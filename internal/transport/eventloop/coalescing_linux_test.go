@@ -28,6 +28,26 @@ func TestSelectInterval(t *testing.T) {
 	require.Zero(t, c.selectInterval(time.Second, 0))
 }
 
+func TestIntervalFollowsRate(t *testing.T) {
+	const minDelay, maxDelay = 500 * time.Microsecond, time.Millisecond
+	for eventRate, expected := range map[int]time.Duration{
+		1000: 0, 2000: maxDelay, 8000: maxDelay, 10_000: 800 * time.Microsecond, 16_000: minDelay, 100_000: minDelay,
+	} {
+		c := coalescer{minDelay: minDelay, eventCount: eventRate}
+		require.Equal(t, expected, c.selectInterval(time.Second, maxDelay), "eventRate=%d", eventRate)
+	}
+}
+
+func TestSocketsStayInCoalescerDuringShortPause(t *testing.T) {
+	c := coalescer{eventCount: 100}
+	c.interval = c.selectInterval(rateWindow, time.Millisecond)
+	require.True(t, c.acceptsSocket(rateWindow, false))
+	c.interval = c.selectInterval(2*rateWindow, time.Millisecond)
+	require.False(t, c.acceptsSocket(2*rateWindow, false))
+	require.True(t, c.acceptsSocket(2*rateWindow, true))
+	require.False(t, c.acceptsSocket(rateWindow+returnDelay, true))
+}
+
 func TestGapHistoryFindsRapidSocket(t *testing.T) {
 	const maxDelay = time.Millisecond
 	var h gapHistory

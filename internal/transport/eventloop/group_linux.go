@@ -29,6 +29,8 @@ var origin = time.Now()
 type Group struct {
 	// GetMaxDelay, if set before the first Adopt, returns how long an event of a sparse socket may wait for others.
 	GetMaxDelay func() time.Duration
+	// GetMinDelay, if set, returns the lower limit that applies once enough events share each wakeup.
+	GetMinDelay func() time.Duration
 
 	// sockets is indexed by descriptor. An event for a closed one finds nil, or another socket that ignores it.
 	sockets atomic.Pointer[[]atomic.Pointer[Socket]]
@@ -149,11 +151,11 @@ func (g *Group) balanceLoops(now time.Duration) {
 }
 
 // rebalanceSocket runs on the loop of s, which is open and locked. A socket returns from the coalescer at its next event.
-func (g *Group) rebalanceSocket(s *Socket) {
+func (g *Group) rebalanceSocket(s *Socket, now time.Duration) {
 	next := g.loops[s.id%g.activeCount.Load()].Load()
 	descriptor := next.descriptor
-	if next == s.loop && next.coalescer.interval > 0 && !s.gaps.isRapid {
-		descriptor = next.coalescer.descriptor
+	if c := &next.coalescer; next == s.loop && !s.gaps.isRapid && c.acceptsSocket(now, s.pollDescriptor == c.descriptor) {
+		descriptor = c.descriptor
 	}
 	if descriptor != s.pollDescriptor {
 		_ = next.moveSocket(s, descriptor) // After a failure s stays where it is.

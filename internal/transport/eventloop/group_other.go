@@ -8,7 +8,7 @@ import (
 )
 
 // Group has no loops outside Linux.
-type Group struct{ GetMaxDelay func() time.Duration }
+type Group struct{ GetMaxDelay, GetMinDelay func() time.Duration }
 
 // Adopt returns tcp.
 func (*Group) Adopt(tcp *net.TCPConn) net.Conn { return tcp }

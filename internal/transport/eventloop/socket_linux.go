@@ -78,11 +78,11 @@ func (s *Socket) handleEvents(events uint32, l *loop, now time.Duration, accepts
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.workingSet.Load()
-	if s.gaps.recordEvent(now, l.coalescer.maxDelay); !s.gaps.isRapid {
+	if s.gaps.recordEvent(now, l.coalescer.minDelay); !s.gaps.isRapid {
 		l.coalescer.eventCount++
 	}
 	if l == s.loop && !s.isClosed {
-		s.group.rebalanceSocket(s)
+		s.group.rebalanceSocket(s, now)
 	}
 	if events&(unix.EPOLLOUT|endEvents) != 0 {
 		s.output.wakeOwner()
