@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -27,11 +28,15 @@ const (
 	maxTransferCount       = minStoreReads
 	maxTransferBytes       = 2 * partition.MaxBytes
 	transferBytesPerSecond = 256 << 20
-	// A scan counts on to sizeFactor times the limit of its request, and at least to estimateSlackBytes, so that the
-	// caller learns the size in few requests.
-	sizeFactor = 2
-	// An estimate of the stored size includes obsolete rows and whole blocks. It decides only beyond these margins.
-	estimateDivisor, estimateSlackBytes = 4, 256 << 10
+	// A scan counts on to sizeFactor times the limit of its request, and further within both maxCounted limits, so that
+	// the caller usually learns the size from one request.
+	sizeFactor, maxCountedRows, maxCountedBytes = 2, 4096, 4 << 20
+	// An estimate replaces the scan if it exceeds the limit by more than 1/estimateMarginDivisor.
+	estimateMarginDivisor = 8
+	// maxLightScanBytes of rows take about a millisecond.
+	maxLightScanBytes = 1 << 20
+	// minTransferCapacity is allocated for a partition that has no estimate.
+	minTransferCapacity = 64 << 10
 )
 
 // PartitionReader is a lookup.Reader that can also send whole partitions.
@@ -46,7 +51,8 @@ type PartitionedDataset interface {
 	ScanPartition(
 		prefix []byte, otherKeys [][]byte, visit func(key, value []byte, version freshness.CommitIndex) bool,
 	) (freshness.CommitIndex, error)
-	// EstimatePrefixBytes returns about the size on disk of the rows with prefix, without reading them.
+	// EstimatePrefixBytes returns about the length of the suffixes and values of the rows with prefix, or less. It reads
+	// few of them.
 	EstimatePrefixBytes(prefix []byte) int
 }
 
@@ -95,9 +101,9 @@ func (s *partitionServer) sendTransfer(ctx context.Context, call wire.Call, requ
 	if s.replyMemory.IsUnderPressure() {
 		return errors.New("overloaded: too many replies are unsent")
 	}
-	threads.Expand()
+	startedAt := time.Now()
 	transfer, err := s.reader.ReadPartition(request)
-	if err != nil {
+	if threads.ExpandIfSlow(startedAt); err != nil {
 		return err
 	}
 	call.Reply(transfer.AppendTo)
@@ -118,9 +124,8 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 		return nil, fmt.Errorf("the node cannot read partition=%.80q", prefix)
 	}
 	estimatedBytes := partitioned.EstimatePrefixBytes(prefix)
-	minBytes := (estimatedBytes - estimateSlackBytes) / estimateDivisor
-	if minBytes > request.MaxBytes {
-		return &partition.Transfer{ExcessBytes: min(minBytes, 2*partition.MaxBytes)}, nil
+	if estimatedBytes > request.MaxBytes+request.MaxBytes/estimateMarginDivisor {
+		return &partition.Transfer{ExcessBytes: min(estimatedBytes, 2*partition.MaxBytes)}, nil
 	}
 	group := keyGroup{dataset: dataset, itemIndexes: []int{0}, keys: [][]byte{prefix}}
 	if r.Config != nil {
@@ -139,7 +144,8 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 		return nil, err
 	}
 	lineage, transfer := dataset.GetTracker().GetLineage(), &partition.Transfer{}
-	transfer.Reset(min(estimatedBytes, request.MaxBytes))
+	transfer.Reset(min(max(estimatedBytes, minTransferCapacity), request.MaxBytes))
+	rowCount, hasExpanded := 0, false
 	addRow := func(key, value []byte, version freshness.CommitIndex) bool {
 		if !bytes.HasPrefix(key, prefix) {
 			position := slices.IndexFunc(group.keys, func(other []byte) bool { return bytes.Equal(other, key) })
@@ -153,7 +159,12 @@ func (r *Reader) ReadPartition(request partition.Request) (*partition.Transfer, 
 		} else {
 			transfer.Size.AddRow(&row)
 		}
-		return transfer.Size.GetBytes() <= max(sizeFactor*request.MaxBytes, estimateSlackBytes)
+		if rowCount++; !hasExpanded && min(transfer.Size.GetBytes(), request.MaxBytes) > maxLightScanBytes {
+			hasExpanded = true
+			threads.Expand()
+		}
+		return transfer.Size.GetBytes() <= sizeFactor*request.MaxBytes ||
+			rowCount < maxCountedRows && transfer.Size.GetBytes() <= maxCountedBytes
 	}
 	index, err := partitioned.ScanPartition(prefix, group.keys[1:], addRow)
 	switch {

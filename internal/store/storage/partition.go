@@ -11,7 +11,14 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
-// EstimatePrefixBytes implements serving.PartitionedDataset.
+const (
+	// A prefix with over minSampledBytes in the tables is estimated from sampleBytes of its first rows.
+	sampleBytes     = 64 << 10
+	minSampledBytes = 4 * sampleBytes
+)
+
+// EstimatePrefixBytes implements serving.PartitionedDataset. The tables' size includes obsolete rows and whole blocks,
+// so it is scaled by the share of current rows in a sample. Rows that are only in a memtable do not count.
 func (s *Store) EstimatePrefixBytes(prefix []byte) int {
 	g, err := s.acquireGeneration()
 	if err != nil {
@@ -19,8 +26,31 @@ func (s *Store) EstimatePrefixBytes(prefix []byte) int {
 	}
 	defer g.release()
 	// After an error, the scan reports it.
-	byteCount, _ := g.db.EstimateDiskUsage(prefix, keyspace.ComputePrefixEnd(prefix))
-	return int(byteCount)
+	estimateTableBytes := func(end []byte) float64 {
+		byteCount, _ := g.db.EstimateDiskUsage(prefix, end)
+		return float64(byteCount)
+	}
+	totalBytes := estimateTableBytes(keyspace.ComputePrefixEnd(prefix))
+	if totalBytes <= minSampledBytes {
+		return 0
+	}
+	state, _ := g.acquireState()
+	defer state.release()
+	var rowBytes int
+	var sampleEnd []byte
+	_ = state.visitStoredRows(prefix, nil, func(key, value []byte, _ freshness.CommitIndex) bool {
+		if rowBytes += len(key) - len(prefix) + len(value); rowBytes >= sampleBytes {
+			sampleEnd = bytes.Clone(key)
+		}
+		return sampleEnd == nil
+	})
+	if sampleEnd == nil {
+		return rowBytes
+	}
+	// Even an empty range has a block of each table that spans it.
+	emptyBytes := estimateTableBytes(prefix)
+	sampledBytes := max(float64(rowBytes), estimateTableBytes(sampleEnd)-emptyBytes)
+	return max(rowBytes, int(float64(rowBytes)*(totalBytes-emptyBytes)/sampledBytes))
 }
 
 // ScanPartition implements serving.PartitionedDataset.
