@@ -19,7 +19,7 @@ const (
 	RefusalFloorNotReached RefusalCode = "floor_not_reached"
 	// RefusalNoSnapshot says that the keys had no common as-of in time.
 	RefusalNoSnapshot RefusalCode = "no_snapshot"
-	// RefusalInvalidFloor says that the session's floor is above every commit index, or was lost in a restore. Start a new session.
+	// RefusalInvalidFloor says that the session's floor is above every commit index, or its commit was lost. Start a new session.
 	RefusalInvalidFloor RefusalCode = "invalid_floor"
 	// RefusalNoToken says that the key needed an escalation, and the cap is reached or the region's link is congested.
 	RefusalNoToken RefusalCode = "no_token"

@@ -173,6 +173,11 @@ func (w *sessionWatch) applyUpdate(update *rowwatch.Update, receivedAt clock.Tim
 		now := w.session.client.clock.Now()
 		status, _ := step.Watermark.Classify(now, 0)
 		switch isLast := i == len(update.Steps)-1; {
+		case step.Watermark.Code == lookup.CodeInvalidFloor && w.refusal.Code != lookup.CodeInvalidFloor:
+			// The caller must start a new session, so this is yielded even after another refusal.
+			if w.refusal, w.watermark, w.status = step.Watermark, (lookup.Answer{}), freshness.StatusFresh; !w.yieldState() {
+				return false
+			}
 		case step.Watermark.State == lookup.StateRefused:
 			if w.refusal = step.Watermark; RefusalCode(w.refusal.Code.String()) == RefusalRowFailed {
 				// No policy degrades a failed row, so the last State ends with its budget.

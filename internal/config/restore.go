@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -19,22 +20,28 @@ type Restore struct {
 	// Gaps has the indexes of the commits that the backup lacks, and those that earlier restores of its cluster have
 	// lost. A restore by an earlier release has left none.
 	Gaps IndexGaps `json:"gaps,omitempty"`
+	// EpochGaps has the indexes that each epoch of the embedded source has skipped or lost. It needs version.Bindings,
+	// and changes without a new version of the configuration.
+	EpochGaps IndexGaps `json:"epoch_gaps,omitempty"`
 }
 
 // Equal reports whether every field is equal.
 func (r Restore) Equal(other Restore) bool {
-	return r.IsRunning == other.IsRunning && r.Floor == other.Floor && slices.Equal(r.Gaps, other.Gaps)
+	return r.IsRunning == other.IsRunning && r.Floor == other.Floor && slices.Equal(r.Gaps, other.Gaps) &&
+		slices.Equal(r.EpochGaps, other.EpochGaps)
 }
 
-// ComputeLostFloorLimit returns an index above all Gaps, also above those of a restore that still runs.
+// ListGaps returns Gaps and EpochGaps as one list.
+func (r Restore) ListGaps() IndexGaps {
+	return slices.SortedFunc(slices.Values(slices.Concat(r.Gaps, r.EpochGaps)), func(a, b IndexGap) int { return cmp.Compare(a.Before, b.Before) })
+}
+
+// ComputeLostFloorLimit returns an index above all Gaps and EpochGaps, also above those of a restore that still runs.
 func (r Restore) ComputeLostFloorLimit() freshness.CommitIndex {
-	switch {
-	case r.IsRunning:
+	if r.IsRunning {
 		return freshness.MaxCommitIndex
-	case len(r.Gaps) == 0:
-		return 0
 	}
-	return r.Gaps[len(r.Gaps)-1].Before
+	return max(r.Gaps.GetLimit(), r.EpochGaps.GetLimit())
 }
 
 // IndexGap is the commit indexes above After and below Before.
@@ -43,8 +50,16 @@ type IndexGap struct {
 	Before freshness.CommitIndex `json:"before"`
 }
 
-// IndexGaps is immutable, and in ascending order.
+// IndexGaps is immutable, and in ascending order of Before.
 type IndexGaps []IndexGap
+
+// GetLimit returns the first index above all gaps, or zero if there is none.
+func (g IndexGaps) GetLimit() freshness.CommitIndex {
+	if len(g) == 0 {
+		return 0
+	}
+	return g[len(g)-1].Before
+}
 
 // Contains starts with the last gap, because most floors are above it.
 func (g IndexGaps) Contains(index freshness.CommitIndex) bool {

@@ -7,5 +7,4 @@
 - **Test:** `TestFloorThatTheBackupLacksIsRefused` in `internal/role/cache`, and `TestRestoreRefusesOnlyLostFloors` in `cmd/freshpath`.
 - **Cost:** two comparisons for each key on a restored cluster. Caches of 681ca51c ignore the field, and a cluster that it has restored has no gap.
 - **What remains:** a floor is one integer, so a caller that has raised it to an index of the restored cluster has dropped the lost one.
-- **Epochs:** `declare-lost` leaves such a gap too, and its floors are still met. Refusing them was rejected on paper. The cluster and its connections outlive an epoch, and the floor of every session that had read a lost index is in the gap.
-  A pooled Redis connection and a watch have no way to start a new session, so they would be refused until the application restarts. The gap also misses a served old copy, whose indexes both histories have.
+- **Epochs:** `declare-lost` leaves [such a gap](declare-lost-meets-lost-floor.md) too.

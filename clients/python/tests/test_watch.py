@@ -93,6 +93,29 @@ class WatchTest(unittest.IsolatedAsyncioTestCase):
                 waiter.cancel()
                 await watch.close()
 
+    async def test_invalid_floor_is_reported_after_another_refusal(self) -> None:
+        fields = {"status": "refused", "refusal_code": "unavailable", "reason": "no state"}
+
+        async def serve_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with closing(writer):
+                await reader.read(4096)
+                writer.write(b"HTTP/1.0 200 OK\r\nFreshpath-Clock-Id: a\r\nFreshpath-Clock-Ms: 0\r\n\r\n")
+                writer.write(f"event: watermark\ndata: {json.dumps(fields)}\n\n".encode())
+
+        async with await asyncio.start_server(serve_request, "127.0.0.1") as server:
+            options = freshpath.HttpOptions([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"])
+            watch = Watch(options, "", [], 0, 0.004, lambda _: None)
+            try:
+                async with asyncio.timeout(20):
+                    while True:
+                        await watch.wait_for_item()
+                        if isinstance(item := watch.build_item(), freshpath.StaleError):
+                            if item.code == freshpath.RefusalCode.INVALID_FLOOR:
+                                break
+                            fields["refusal_code"] = "invalid_floor"
+            finally:
+                await watch.close()
+
     async def test_failed_row_is_refused_and_not_degraded(self) -> None:
         watermarks = [
             {"status": "fresh", "as_of": 1, "age_ms": 0, "ttl_ms": 100, "held_ms": 0, "max_stale_ms": 3_600_000},

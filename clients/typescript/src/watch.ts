@@ -92,7 +92,8 @@ export class Watch {
   readonly #rows = new Map<string, Row>();
   /** The changes up to #latest that the caller has not seen. */
   readonly #received = new Changes();
-  #latest?: Watermark;
+  #latest: Watermark | undefined;
+  #hasReportedInvalidFloor = false;
   #refusal = new StaleError("no cache has sent a watermark", "unavailable");
   #staleLimitMs = minStaleMs;
   #laggingCount = 0;
@@ -136,7 +137,10 @@ export class Watch {
           continue;
         }
         const state = this.#buildState(raiseFloors);
-        const wasRefused = expiresAt === Infinity;
+        // The caller must start a new session, so invalid_floor is reported even after another refusal.
+        const isFirstInvalidFloor = !state && this.#refusal.code === "invalid_floor" && !this.#hasReportedInvalidFloor;
+        this.#hasReportedInvalidFloor ||= isFirstInvalidFloor;
+        const wasRefused = expiresAt === Infinity && !isFirstInvalidFloor;
         expiresAt = state ? performance.now() + this.#latest!.computeLifetimeMs(state) * (1 - this.maxDrift) : Infinity;
         const busySince = performance.now();
         if (state) yield state;
@@ -242,6 +246,7 @@ export class Watch {
   #acceptWatermark(fields: WatermarkFields & RefusalFields, pending: Changes, stream: ClockReading): boolean {
     if (fields.status === "refused") {
       this.#refusal = new StaleError(fields.reason, fields.refusal_code);
+      if (fields.refusal_code === "invalid_floor") this.#latest = undefined;
       // No policy degrades a failed row, so the last state ends with its budget.
       const hasFailedRow = fields.refusal_code === "row_failed";
       if (hasFailedRow) this.#latest?.forbidDegrading();

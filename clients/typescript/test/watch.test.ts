@@ -118,6 +118,21 @@ await test("a slow reply causes a clock probe at once", { timeout: 20_000 }, asy
   await once(server, "probe");
 });
 
+await test("invalid_floor is reported after another refusal", { timeout: 20_000 }, async (context) => {
+  let refusalCode = "unavailable";
+  const server = createHttpServer((_, response) => {
+    response.setHeader("Freshpath-Clock-Id", "a").setHeader("Freshpath-Clock-Ms", 0);
+    const fields = { status: "refused", refusal_code: refusalCode, reason: "no state" };
+    response.end(`event: watermark\ndata: ${JSON.stringify(fields)}\n\n`);
+  }).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  for await (const item of createWatch(server).iterateItems(() => undefined, context.signal)) {
+    if (item instanceof StaleError && item.code === "invalid_floor") return;
+    refusalCode = "invalid_floor";
+  }
+});
+
 await test("a failed row is refused, and not degraded", { timeout: 20_000 }, async (context) => {
   const watermarks = [
     { status: "fresh", as_of: 1, age_ms: 0, ttl_ms: 100, held_ms: 0, max_stale_ms: 3_600_000 },

@@ -114,7 +114,7 @@ func (s *snapshotServer) ServeHTTP(response http.ResponseWriter, request *http.R
 	}
 	defer func() { _ = snapshot.Close() }()
 	header := Header{ClusterID: s.env.Endpoint.GetClusterID(), AsOf: snapshot.GetIndex(), CreatedAt: s.env.Clock.ReadWallTime().UTC(), ConfigText: cfg.Text}
-	header.Typing, header.Gaps = &cfg.Typing, cfg.Restore.Gaps
+	header.Typing, header.Gaps = &cfg.Typing, cfg.Restore.ListGaps()
 	header.RevokedHashes = s.env.Guard.ListRevokedInitialHashes()
 	if moment := progress.Newest.Moment; moment.IsVerified() {
 		header.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(moment.ComputeAge(s.env.Clock.Now())))

@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/write"
@@ -136,7 +137,10 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 	if err != nil {
 		return err
 	}
-	if next = next.revokeTokens(pendingHashes, guard); change.isEmpty() && a.stored.Covers(next.GetVersions()) {
+	if next, err = a.recordEpochGaps(next.revokeTokens(pendingHashes, guard)); err != nil {
+		return err
+	}
+	if change.isEmpty() && a.stored.Covers(next.GetVersions()) && slices.Equal(next.Restore.EpochGaps, current.Restore.EpochGaps) {
 		return nil
 	}
 	if err := checkStandalone(a.database, current.Topology, next.Topology); err != nil {
@@ -173,6 +177,29 @@ func (a *Authority) reopenRestore(current *Document) *Document {
 	reopened := *current
 	reopened.ConfigVersion, reopened.Restore = max(current.ConfigVersion+1, uint64(a.database.GetPosition())), config.Restore{IsRunning: true}
 	return &reopened
+}
+
+// epochDatabase is a Database that can accept the loss of commits.
+type epochDatabase interface {
+	ReadEpochGaps() (config.IndexGaps, error)
+}
+
+// recordEpochGaps returns document with the gaps of the Database. Its Versions stay, because a higher ConfigVersion would
+// replace a lost configuration that another node has yet to bring back. The other nodes notice the new digest.
+func (a *Authority) recordEpochGaps(document *Document) (*Document, error) {
+	database, hasEpochs := a.database.(epochDatabase)
+	if !hasEpochs || document.GetClusterVersion() < version.Bindings {
+		return document, nil
+	}
+	gaps, err := database.ReadEpochGaps()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errRetryable, err)
+	} else if slices.Equal(gaps, document.Restore.EpochGaps) {
+		return document, nil
+	}
+	recorded := *document
+	recorded.Restore.EpochGaps = gaps
+	return &recorded, nil
 }
 
 func (a *Authority) readRow() error {

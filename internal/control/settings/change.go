@@ -113,11 +113,15 @@ func (c *Change) applyTo(current *Document, voters []string) (*Document, error) 
 			return nil, err
 		}
 	}
-	if c.Restore != nil && !c.Restore.Equal(current.Restore) {
+	if c.Restore == nil {
+		return &next, nil
+	}
+	restore := *c.Restore
+	if restore.EpochGaps = current.Restore.EpochGaps; !restore.Equal(current.Restore) {
 		if current.Restore.Floor != 0 {
 			return nil, errors.New("the cluster has already been restored")
 		}
-		next.ConfigVersion, next.Restore = current.ConfigVersion+1, *c.Restore
+		next.ConfigVersion, next.Restore = current.ConfigVersion+1, restore
 	}
 	return &next, nil
 }

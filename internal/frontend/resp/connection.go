@@ -141,8 +141,12 @@ func (c *connection) ConsumeInput(byteCount int, queueingDelay time.Duration) (i
 	c.isInputFull = len(c.input.Data) == c.input.GetBufferBytes()
 	mayHaveMoreInput := c.isInputFull
 	c.parseInput()
-	if c.closesWhenIdle && len(c.input.Data) == 0 && !mayHaveMoreInput && c.inputErr == nil {
-		c.server.countDrop("overdue_input")
+	if (c.closesWhenIdle || c.writer.hasInvalidFloor.Load()) && len(c.input.Data) == 0 && !mayHaveMoreInput && c.inputErr == nil {
+		reason := "invalid_floor"
+		if c.closesWhenIdle {
+			reason = "overdue_input"
+		}
+		c.server.countDrop(reason)
 		c.inputErr = errFinalReply
 	}
 	return c.isQueueFull, c.inputErr

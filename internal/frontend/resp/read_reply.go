@@ -275,6 +275,9 @@ func (w *replyWriter) finishIrregularRead(j *job, c *command, now clock.Time, st
 		if failsCommand && failure == nil {
 			failure = j.DescribeFailure(i, age)
 		}
+		if item.Code == lookup.CodeInvalidFloor && c.kind.isSessionRead() {
+			w.hasInvalidFloor.Store(true)
+		}
 	}
 	if failure != nil {
 		output.truncateData(start)

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/frontend/service"
@@ -63,6 +64,8 @@ type replyWriter struct {
 	// lastWriteIndex is the largest index of a write's result, and catalogRevision that of the latest job.
 	lastWriteIndex  freshness.CommitIndex
 	catalogRevision int
+	// hasInvalidFloor says that the session has seen a lost commit. Only a new connection starts another session.
+	hasInvalidFloor atomic.Bool
 }
 
 func (w *replyWriter) hasOutput() bool { return w.output != nil }

@@ -6,6 +6,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 )
 
+// InitialLineageID is the embedded source's ID at index zero and at the start of an epoch.
+const InitialLineageID = 1
+
 // LineagePoint says that a history has ID at Index. The ID identifies every commit through Index.
 type LineagePoint struct {
 	Index CommitIndex `json:"index"`
@@ -21,6 +24,14 @@ type Lineage []LineagePoint
 // GetStart returns the lowest index that has a known ID, or zero.
 func (l Lineage) GetStart() CommitIndex {
 	if len(l) == 0 {
+		return 0
+	}
+	return l[0].Index
+}
+
+// GetEpochStart returns the start of l if that is the start of an epoch, and otherwise zero.
+func (l Lineage) GetEpochStart() CommitIndex {
+	if len(l) == 0 || l[0].ID != InitialLineageID {
 		return 0
 	}
 	return l[0].Index

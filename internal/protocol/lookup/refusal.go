@@ -15,7 +15,7 @@ const (
 	CodeNoSnapshot
 	// CodeOtherDefinition says that the cache has another Item.DefinitionID. Users see CodeUnavailable.
 	CodeOtherDefinition
-	// CodeInvalidFloor says that the source had not reached the floor when the read arrived, or that a restore has lost it.
+	// CodeInvalidFloor says that the source had not reached the floor when the read arrived, or that a restore or an epoch has lost it.
 	CodeInvalidFloor
 	// CodeNoToken says that the escalation cap is reached, or that the read has yielded its region's link to the stream.
 	CodeNoToken

@@ -286,6 +286,7 @@ func (s *Server) readBatch(ctx context.Context, batch *lookup.Batch, caller call
 	}
 	batch.Timeout = readTimeout
 	reader.ReadPending(ctx, batch)
+	serving.NewEpochs(s.env.Config.Load(), dataset.GetTracker().GetLineage(), &s.env.Endpoint.ClusterVersion).RefuseLostFloors(batch)
 	filterMoments(s.env, batch)
 	for i := range batch.Items {
 		batch.Items[i].Moment = caller.correctMoment(batch.Items[i].Moment)

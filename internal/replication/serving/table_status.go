@@ -26,7 +26,7 @@ var restoreStatusKey = keyspace.AppendTableStatusKey(nil, keyspace.AllTables)
 func (g *keyGroup) addStatusKeys(cfg *config.Config) {
 	if cfg.Postgres == nil {
 		// After a rollback into a restore, the partial rows can reach a cache before the settings that hide them.
-		if !cfg.Restore.Equal(config.Restore{}) {
+		if cfg.Restore.IsRunning || cfg.Restore.Floor != 0 {
 			g.statuses, g.keys = append(g.statuses, tableStatus{table: keyspace.AllTables}), append(g.keys, restoreStatusKey)
 		}
 		return

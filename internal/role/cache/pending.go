@@ -220,6 +220,8 @@ func (p *pendingRead) complete() {
 	if batch.HasWaitedForFloor = p.hasWaitedForFloor.Load(); batch.HasWaitedForFloor {
 		p.hasWaitedForFloor.Store(false)
 	}
+	// An epoch can have started while the read waited.
+	p.cache.getEpochs(p.cache.layout.Load()).RefuseLostFloors(batch)
 	admittedBytes := batch.Arena.GetValueBytes()
 	for _, t := range p.tables {
 		admittedBytes += t.arena.GetValueBytes()

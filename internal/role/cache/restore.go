@@ -3,6 +3,7 @@ package cache
 import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/replication/serving"
 )
 
 const lostFloorReason = "the floor is invalid: the cluster was restored from a backup that lacks its commit"
@@ -25,12 +26,20 @@ func hidePartialRestore(restore config.Restore, batch *lookup.Batch) {
 
 // hideEarlierEpochs keeps batch from being answered at an index before the source's epoch, which starts the lineage of
 // the base tables. The stream of a view does not reset while its builders are down, so it can still have lost rows.
-func (l *layout) hideEarlierEpochs(batch *lookup.Batch) {
+func (c *Cache) hideEarlierEpochs(l *layout, batch *lookup.Batch) {
 	if l.config.Postgres != nil {
 		return
 	}
-	floor := l.getBaseDataset().rows.Tracker.GetLineage().GetStart()
-	for i := 0; floor != 0 && i < len(batch.Items); i++ {
+	lineage := l.getBaseDataset().rows.Tracker.GetLineage()
+	serving.NewEpochs(l.config, lineage, &c.env.Endpoint.ClusterVersion).RefuseLostFloors(batch)
+	for i, floor := 0, lineage.GetStart(); floor != 0 && i < len(batch.Items); i++ {
 		batch.Items[i].Floor = max(batch.Items[i].Floor, floor)
 	}
+}
+
+func (c *Cache) getEpochs(l *layout) serving.Epochs {
+	if l.config.Postgres != nil {
+		return serving.Epochs{}
+	}
+	return serving.NewEpochs(l.config, l.getBaseDataset().rows.Tracker.GetLineage(), &c.env.Endpoint.ClusterVersion)
 }

@@ -48,6 +48,8 @@ type rowWatch struct {
 	failedTargetIndex int
 	// minAsOf is the lowest index at which the rows so far can be a state. It never decreases.
 	minAsOf freshness.CommitIndex
+	// sessionFloor is the floor of the request, or the as-of of the last watermark.
+	sessionFloor freshness.CommitIndex
 
 	// update is the next result, and rows belong to its next step.
 	update                  rowwatch.Update
@@ -73,7 +75,7 @@ func (c *Cache) OpenWatch(request rowwatch.Request, authorize func(*config.Table
 	}
 	return &rowWatch{
 		cache: c, request: request, authorize: authorize, openedAt: c.env.Clock.Now(), signals: make(chan struct{}, 1),
-		minAsOf: request.Floor, hasSentRows: request.IsResumed, status: freshness.StatusRefused,
+		minAsOf: request.Floor, sessionFloor: request.Floor, hasSentRows: request.IsResumed, status: freshness.StatusRefused,
 		timer: time.NewTimer(rowwatch.MaxInterval), readKeyCount: maxWatchReadKeys,
 		reservation: memory.Reservation{Budget: &c.watches.rowBudget},
 	}, nil
@@ -286,6 +288,7 @@ func (w *rowWatch) passChanges(
 		asOf, moment, _ := observed.progress.ComputeStamp(observed.base, w.minAsOf, 0)
 		watermark := w.buildWatermark(asOf, observed.position, moment)
 		w.minAsOf, w.status, w.hasBegun, w.retryDelay = asOf, observed.status, true, 0
+		w.sessionFloor = asOf
 		w.endStep(watermark)
 	}
 	if w.hasBacklog = taken.NextIndex != 0 && !w.request.IsMerged; !w.hasBacklog && w.status == freshness.StatusFresh {
@@ -375,6 +378,8 @@ func (w *rowWatch) classifyObservation(o *watchObservation) {
 func (w *rowWatch) findRefusal(observed *watchObservation, dueAt clock.Time) failure {
 	// A new stream has a verified age within milliseconds, which a new watch waits for.
 	awaitsFresh := !w.hasBegun && (w.request.RequiresFreshStart || w.queue == nil && observed.now < dueAt)
+	epochs := w.cache.getEpochs(w.plan.layout)
+	floorCode, floorReason := epochs.FindRefusal(w.sessionFloor)
 	switch {
 	case w.cache.layout.Load() != w.plan.layout:
 		// The position can include the rows of a restore, which the new layout hides.
@@ -382,6 +387,11 @@ func (w *rowWatch) findRefusal(observed *watchObservation, dueAt clock.Time) fai
 		return failure{reason: "the cache is changing its settings"}
 	case w.plan.layout.config.Restore.Gaps.Contains(w.request.Floor):
 		return failure{lookup.CodeInvalidFloor, lostFloorReason}
+	case floorReason != "" && (!w.request.IsMerged || floorCode != lookup.CodeInvalidFloor):
+		// A merged watch feeds a client's replica, which is no session.
+		return failure{floorCode, floorReason}
+	case epochs.Gaps.Contains(observed.position):
+		return describeLag(observed.position, epochs.Gaps.GetLimit())
 	case observed.status == freshness.StatusRefused || observed.status != freshness.StatusFresh && awaitsFresh:
 		return w.describeAge(observed)
 	case observed.position >= max(1, w.minAsOf) || !w.load.isComplete():

@@ -60,7 +60,7 @@ type Table struct {
 	AffectedPaths []string `json:"affected_paths"`
 	// ExposedPaths are those that a credential needs to read a view.
 	ExposedPaths []string `json:"exposed_paths,omitempty"`
-	// MinLocalFloor is above every floor whose commit a restore may have lost.
+	// MinLocalFloor is above every floor whose commit a restore or an epoch may have lost.
 	MinLocalFloor freshness.CommitIndex `json:"min_local_floor,omitempty"`
 }
 

@@ -90,6 +90,7 @@ class Watch:
         self._received, self._has_news = Changes(), asyncio.Event()
         self._latest: Watermark | None = None
         self._refusal = StaleError("no cache has sent a watermark")
+        self._has_reported_invalid_floor = False
         self._stale_seconds, self._lagging_count = MIN_STALE_SECONDS, 0
         self._readings = deque[ClockReading](maxlen=MAX_READING_COUNT)
         self._follower: asyncio.Task[None] | None = None
@@ -158,6 +159,8 @@ class Watch:
         """Return whether it is fresh by this process's clock."""
         if fields["status"] == "refused":
             self._refusal = StaleError(fields["reason"], RefusalCode(fields["refusal_code"]))
+            if self._refusal.code == RefusalCode.INVALID_FLOOR:
+                self._latest = None
             if self._latest is None:
                 self._has_news.set()
             elif self._refusal.code == RefusalCode.ROW_FAILED and self._latest.max_stale_ms > 0:
@@ -248,6 +251,9 @@ class Watch:
                 self._busy_since = time.monotonic() if is_fresh else None
                 return State(self._rows, changes, watermark.as_of, age_ms, remaining_ms * is_fresh, not is_fresh)
         was_refused, self._expires_at = self._expires_at is None, None
+        if self._refusal.code == RefusalCode.INVALID_FLOOR and not self._has_reported_invalid_floor:
+            # The caller must start a new session, so this is reported even after another refusal.
+            was_refused, self._has_reported_invalid_floor = False, True
         return (
             None
             if was_refused

@@ -1,10 +1,12 @@
 package embedded
 
 import (
+	"encoding/json"
 	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
@@ -16,6 +18,8 @@ import (
 const (
 	// epochKey holds the epoch, unless that is zero. Its version is the commit index at which the epoch starts.
 	epochKey = "\x00epoch"
+	// epochGapsKey holds the JSON of config.Restore.EpochGaps. An earlier release neither writes nor reads it.
+	epochGapsKey = "\x00epoch_gaps"
 	// fallbackEpochGap is the jump of a commit index that is ahead of the clock, as after a restore with --first-index.
 	fallbackEpochGap = 1 << 36
 )
@@ -46,11 +50,40 @@ func (m *epochMachine) StartEpoch(epoch uint64) error {
 	if start <= position {
 		start = position + fallbackEpochGap
 	}
+	gaps, err := m.readEpochGaps()
+	if err != nil {
+		return err
+	}
+	encodedGaps, err := json.Marshal(append(gaps, config.IndexGap{After: position, Before: start}))
+	if err != nil {
+		return err
+	}
 	m.epochStart.Store(uint64(start))
 	m.lineage.epochStart = start
 	m.lineage.publishLineage(m.store)
-	return m.store.ApplySegment(change.Segment{From: position, Through: start, Changes: change.Batch{}.AppendSet(start, []byte(epochKey), codec.AppendUint(nil, epoch))})
+	changes := change.Batch{}.AppendSet(start, []byte(epochKey), codec.AppendUint(nil, epoch)).AppendSet(start, []byte(epochGapsKey), encodedGaps)
+	return m.store.ApplySegment(change.Segment{From: position, Through: start, Changes: changes})
 }
+
+// readEpochGaps ends with an empty gap if an earlier release has started the last epoch.
+func (m *epochMachine) readEpochGaps() (gaps config.IndexGaps, err error) {
+	// The gaps are read last, so they include this epoch unless an earlier release has started it.
+	_, start, err := m.store.Get([]byte(epochKey))
+	if err != nil || start == 0 {
+		return nil, err
+	}
+	encodedGaps, version, err := m.store.Get([]byte(epochGapsKey))
+	if err == nil && version != 0 {
+		err = json.Unmarshal(encodedGaps, &gaps)
+	}
+	if gaps.GetLimit() < start {
+		gaps = append(gaps, config.IndexGap{After: start - 1, Before: start})
+	}
+	return gaps, err
+}
+
+// ReadEpochGaps returns the value for config.Restore.EpochGaps.
+func (d *Database) ReadEpochGaps() (config.IndexGaps, error) { return d.machine.readEpochGaps() }
 
 // BoundCommitIndex implements consensus.StateMachine.
 func (m *epochMachine) BoundCommitIndex(entries []consensus.Entry) freshness.CommitIndex {

@@ -19,8 +19,6 @@ const (
 	lineageKey = "\x00lineage"
 	// maxLineageLength covers 256 terms. A subscriber that is further behind resets.
 	maxLineageLength = 512
-	// initialLineageID is the ID at index zero and at the start of an epoch.
-	initialLineageID = 1
 )
 
 // lineageTable derives the freshness.Lineage from the log. The ID changes with the term and with entry.proposerID.
@@ -42,7 +40,7 @@ func (t *lineageTable) load(store *storage.Store) error {
 	if err = errors.Join(epochErr, err); err != nil {
 		return err
 	}
-	t.term, t.proposerID, t.points, t.epochStart = 0, 0, freshness.Lineage{{ID: initialLineageID}}, epochStart
+	t.term, t.proposerID, t.points, t.epochStart = 0, 0, freshness.Lineage{{ID: freshness.InitialLineageID}}, epochStart
 	if version != 0 {
 		decoder := codec.NewDecoder(value)
 		t.term, t.proposerID = decoder.ReadUint(), decoder.ReadUint()
@@ -70,7 +68,7 @@ func (t *lineageTable) publishLineage(store *storage.Store) {
 	t.published.Store(new(lineage))
 	if t.epochStart > lineage.GetStart() {
 		lineage = slices.DeleteFunc(slices.Clone(lineage), func(point freshness.LineagePoint) bool { return point.Index <= t.epochStart })
-		lineage = slices.Insert(lineage, 0, freshness.LineagePoint{Index: t.epochStart, ID: initialLineageID})
+		lineage = slices.Insert(lineage, 0, freshness.LineagePoint{Index: t.epochStart, ID: freshness.InitialLineageID})
 	}
 	store.GetTracker().SetLineage(lineage)
 }

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
+)
+
+func isInvalidFloor(err error) bool {
+	refusal, isRefused := errors.AsType[*freshpath.RefusalError](err)
+	return isRefused && refusal.Code == freshpath.RefusalInvalidFloor
+}
+
+func TestDeclareLostRefusesOnlyLostFloors(t *testing.T) {
+	t.Parallel()
+	const key = "price:a"
+	c, client := startDataCluster(t, 1, writeFile(t, dataConfig))
+	ctx, cancel := context.WithTimeout(t.Context(), 4*testcluster.WaitTimeout)
+	defer cancel()
+	commitValue := func(value string) *freshpath.Session {
+		session := client.NewSession()
+		poller.WaitUntil(t, "a commit of value="+value, func() bool {
+			_, err := session.Commit(ctx, freshpath.Set(key, []byte(value)))
+			return err == nil
+		})
+		return session
+	}
+	// Each epoch must keep the gaps of the earlier ones.
+	var keptSessions, lostSessions []*freshpath.Session
+	for range 2 {
+		keptSessions = append(keptSessions, commitValue("kept"))
+		rollBackSource := c.copySource()
+		lostSessions = append(lostSessions, commitValue("lost"))
+
+		pool := redis.NewClient(&redis.Options{Addr: c.GetManifest().SelectNodes(topology.RoleCache, "")[0].RESPAddress, PoolSize: 1, MaxRetries: -1})
+		defer func() { _ = pool.Close() }()
+		poller.WaitUntil(t, "the pool's connection had read value=lost", func() bool { return pool.Get(ctx, key).Val() == "lost" })
+		sawLostValue, watchErr := make(chan struct{}), make(chan error, 1)
+		go func() { watchErr <- watchUntilInvalidFloor(ctx, client.NewSession(), key, sawLostValue) }()
+		select {
+		case <-sawLostValue:
+		case err := <-watchErr:
+			t.Fatal(err)
+		}
+
+		rollBackSource()
+		c.waitForCommit()
+		require.NoError(t, <-watchErr)
+		for _, session := range keptSessions {
+			poller.WaitUntil(t, "an answer for a floor that has survived", func() bool {
+				result, err := session.Get(ctx, key)
+				require.False(t, isInvalidFloor(err), err)
+				return err == nil && string(result.Value) == "kept"
+			})
+		}
+		for _, session := range lostSessions {
+			poller.WaitUntil(t, "a refusal of a lost floor", func() bool {
+				_, err := session.Get(ctx, key)
+				require.Error(t, err)
+				return isInvalidFloor(err)
+			})
+		}
+		require.Error(t, pool.Get(ctx, key).Err())
+		poller.WaitUntil(t, "the pool had a new connection", func() bool { return pool.Get(ctx, key).Val() == "kept" })
+	}
+}
+
+// watchUntilInvalidFloor closes sawLostValue at the value "lost", and fails if another value follows it.
+func watchUntilInvalidFloor(ctx context.Context, session *freshpath.Session, key string, sawLostValue chan<- struct{}) error {
+	hasSeenLostValue := false
+	for state, err := range session.Watch(ctx, []freshpath.Target{freshpath.Key(key)}) {
+		if isInvalidFloor(err) {
+			return nil
+		}
+		for _, change := range state.Changes {
+			if isLost := string(change.Value) == "lost"; hasSeenLostValue && !isLost {
+				return errors.New("the watch continued with value=" + string(change.Value))
+			} else if isLost && !hasSeenLostValue {
+				hasSeenLostValue = true
+				close(sawLostValue)
+			}
+		}
+	}
+	return errors.New("the watch ended without invalid_floor")
+}
