@@ -21,8 +21,8 @@ func (d *Dataset) EncodeLineage() string {
 	return d.Tracker.GetLineage().EncodeRange(d.window.from, d.window.through)
 }
 
-// PeekEntry finds key in the table or in a complete partition, without counting a use. Its value is valid while the
-// lock is held.
+// PeekEntry finds key in the table or in a complete partition, without counting a use. Its value is valid until the
+// next call of a method that requires the lock.
 func (d *Dataset) PeekEntry(hash uint64, key []byte, entry *entrytable.Entry) bool {
 	if d.peekTable(hash, key, entry) {
 		return true

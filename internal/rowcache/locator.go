@@ -22,6 +22,8 @@ type Locator struct {
 	// cursors are those of the keys without rows. addresses are those of the next prefetch.
 	cursors   [MaxLocatedCount]uint64
 	addresses [MaxLocatedCount]int
+	// value is scratch memory of partition.Rows.Get.
+	value []byte
 }
 
 type locatedKey struct {
@@ -169,5 +171,5 @@ func (l *Locator) GetEntry(
 		return l.table.GetAt(l.cursors[located.position], key, entry, copyValue) && entry.Generation == generation
 	}
 	return needsStamp && l.table.Get(located.hash, key, entry, copyValue) && entry.Generation == generation ||
-		located.rows.Get(located.hash, located.position, key, entry, copyValue) && entry.Generation == generation
+		located.rows.Get(located.hash, located.position, key, entry, &l.value, copyValue) && entry.Generation == generation
 }

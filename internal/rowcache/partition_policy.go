@@ -176,7 +176,7 @@ func (d *Dataset) PlanPartitions() (planned []PartitionInfo) {
 	for tracked := range d.partitions.iteratePartitions() {
 		if usage := &tracked.usage; tracked.lacksOrder() && !usage.isLoading && d.policy.round >= usage.retryRound &&
 			usage.missedRound == d.policy.round {
-			planned = append(planned, PartitionInfo{tracked.prefix, 2 * tracked.rows.Load().GetBytes(), usage.score})
+			planned = append(planned, PartitionInfo{tracked.prefix, 2 * tracked.rows.Load().GetExpandedBytes(), usage.score})
 		} else if tracked.rows.Load() != nil {
 			failed = d.reviewCompletePartition(tracked, failed)
 		} else if !tracked.usage.isLoading {

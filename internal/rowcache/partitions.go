@@ -15,7 +15,8 @@ import (
 // PartitionInfo describes a complete partition, or one to be loaded.
 type PartitionInfo struct {
 	// Prefix is a result of keyspace.GetPartitionPrefix.
-	Prefix    string
+	Prefix string
+	// ByteCount is the size without compression.
 	ByteCount int
 	// Score is the memory that entries of its recently read keys would take, as a multiple of ByteCount.
 	Score float64
@@ -32,7 +33,7 @@ func (d *Dataset) ListPartitions() (partitions []PartitionInfo) {
 	d.store.Lock()
 	for tracked := range d.partitions.iteratePartitions() {
 		if rows := tracked.rows.Load(); rows != nil {
-			partitions = append(partitions, PartitionInfo{tracked.prefix, rows.GetBytes(), tracked.usage.score})
+			partitions = append(partitions, PartitionInfo{tracked.prefix, rows.GetExpandedBytes(), tracked.usage.score})
 		}
 	}
 	d.store.Unlock()
@@ -130,8 +131,8 @@ func (d *Dataset) updatePartition(tracked *trackedPartition, next *windowChange)
 		rows.Free()
 	}
 	d.store.addPartitionBytes(updated.GetBytes() - previousBytes)
-	if err != nil || d.store.computePartitionRoom() < 0 || updated.GetBytes() > d.store.getMaxPartitionBytes() {
-		tracked.usage.minBytes = 2 * updated.GetBytes()
+	if err != nil || d.store.computePartitionRoom() < 0 || updated.GetExpandedBytes() > d.store.getMaxPartitionBytes() {
+		tracked.usage.minBytes = 2 * updated.GetExpandedBytes()
 		d.dropPartition(tracked)
 	}
 }

@@ -17,6 +17,11 @@ var pageBytes = os.Getpagesize()
 // Allocator supplies regions of address space whose sizes are powers of two. Only their written pages are resident.
 // It unmaps none while it is reachable, so a reader of a freed region never faults. Its zero value is ready for use.
 type Allocator struct {
+	// CompressesValues is set before use. The caller then serializes Peek, PeekAt and ApplyChange across all Rows of
+	// the Allocator, because they share peekedValue and writtenValue.
+	CompressesValues          bool
+	peekedValue, writtenValue []byte
+
 	mutex sync.Mutex
 	// freeRegions is indexed by the logarithm of their size.
 	freeRegions [bits.UintSize][]region

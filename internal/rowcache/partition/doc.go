@@ -9,4 +9,5 @@
 //   - Get returns a value or an absence that the key had from its ValidFrom through the last applied transaction, or
 //     no result. It never takes a row for absent (TestRowsMatchModel, TestConcurrentReadersSeeNoFalseAbsence).
 //   - A row takes about 20 bytes beside its value and the part of its key after the prefix (TestRowOverhead).
+//   - Compression changes no value, whatever its form (TestCompressedRowsMatchModel, FuzzTemplateIsLossless).
 package partition

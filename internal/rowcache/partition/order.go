@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/rowcache/offheap"
 )
 
@@ -104,12 +105,12 @@ func (r *Rows) updateOrder(row *Row, offset int, wasFound bool) {
 	chunk.content.Store(&content)
 }
 
-// iterateRows yields each row and tombstone. If r is ordered, the rows come first and in their order.
+// iterateRows yields each stored row and tombstone. If r is ordered, the rows come first and in their order.
 func (r *Rows) iterateRows() iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
 		isOpen, isOrdered := true, r.IsOrdered()
 		if isOrdered {
-			r.ScanRange(nil, &lookup.Range{}, func(row *Row) bool {
+			r.scanStoredRows(nil, &lookup.Range{}, func(row *Row) bool {
 				isOpen = yield(row)
 				return isOpen
 			})
@@ -123,9 +124,25 @@ func (r *Rows) iterateRows() iter.Seq[*Row] {
 }
 
 // ScanRange passes the rows of selected whose suffixes start with prefix to visit, until it returns false. It cuts
-// prefix from them, and reuses the Row. It returns an index since which every other key that it has passed has been
-// absent. r must be ordered.
+// prefix from them, and reuses the Row and its Value. It returns an index since which every other key that it has
+// passed has been absent. r must be ordered.
 func (r *Rows) ScanRange(prefix []byte, selected *lookup.Range, visit func(*Row) bool) (lastDelete freshness.CommitIndex) {
+	if r.template.textBytes == 0 {
+		return r.scanStoredRows(prefix, selected, visit)
+	}
+	buffer := scanBuffers.Get()
+	defer scanBuffers.Put(buffer)
+	return r.scanStoredRows(prefix, selected, func(row *Row) bool {
+		r.template.expandRow(row, buffer)
+		return visit(row)
+	})
+}
+
+var scanBuffers prefetch.Pool[[]byte]
+
+func (r *Rows) scanStoredRows(
+	prefix []byte, selected *lookup.Range, visit func(*Row) bool,
+) (lastDelete freshness.CommitIndex) {
 	order := *r.order.Load()
 	chunkIndex, position := r.findBoundary(order, func(suffix []byte) bool {
 		if rest, hasPrefix := bytes.CutPrefix(suffix, prefix); hasPrefix {

@@ -13,8 +13,8 @@ import (
 const (
 	headerBytes     = 12
 	recordAlignment = 4
-	// deletedFlag, in the version, marks a tombstone.
-	deletedFlag = 1 << 63
+	// specialFlag, in the version, marks a tombstone if the value is empty, and otherwise a compressed value.
+	specialFlag = 1 << 63
 	suffixShift = 16
 	slackShift  = 28
 
@@ -30,6 +30,8 @@ type Row struct {
 	Suffix, Value []byte
 	Version       freshness.CommitIndex
 	IsDeleted     bool
+	// isCompressed says that Value needs the partition's template. No such Row leaves the package.
+	isCompressed bool
 }
 
 func (r *Row) isStorable() bool {
@@ -55,15 +57,17 @@ func (r *Row) decodeRecord(memory []byte, offset int) (recordBytes int) {
 		return 0
 	}
 	r.Suffix, r.Value = body[:suffixEnd], body[suffixEnd:valueEnd]
-	r.Version, r.IsDeleted = freshness.CommitIndex(version&^deletedFlag), version&deletedFlag != 0
+	isSpecial, isEmpty := version&specialFlag != 0, valueEnd == suffixEnd
+	r.Version = freshness.CommitIndex(version &^ specialFlag)
+	r.IsDeleted, r.isCompressed = isSpecial && isEmpty, isSpecial && !isEmpty
 	return r.computeRecordBytes() + int(layout>>slackShift)*recordAlignment
 }
 
 // encodeRecord fills record, whose slack is at most maxSlackBytes.
 func (r *Row) encodeRecord(record []byte) {
 	version, slack := uint64(r.Version), (len(record)-r.computeRecordBytes())/recordAlignment
-	if r.IsDeleted {
-		version |= deletedFlag
+	if r.IsDeleted || r.isCompressed {
+		version |= specialFlag
 	}
 	binary.LittleEndian.PutUint64(record, version)
 	binary.LittleEndian.PutUint32(record[8:], uint32(slack<<slackShift|len(r.Suffix)<<suffixShift|len(r.Value)))

@@ -46,6 +46,7 @@ type Rows struct {
 	prefix     string
 	// meanRecordBytes is that of the last compaction.
 	meanRecordBytes int
+	template        template
 	region
 	// order is nil unless ranges of the partition are read.
 	order atomic.Pointer[keyOrder]
@@ -72,12 +73,12 @@ func (s *Size) AddRow(row *Row) {
 	}
 }
 
-// GetBytes returns what Rows.GetBytes would.
+// GetBytes returns what Rows.GetBytes would without compression.
 func (s *Size) GetBytes() int {
 	return roundUpToPages(computeSlotCount(s.recordCount)*slotBytes + s.recordBytes)
 }
 
-// build gives r a region with rows, which size counts.
+// build gives r a region with rows, which size counts. It compresses those that are not, with r.template.
 func (r *Rows) build(size Size, rows iter.Seq[*Row]) (err error) {
 	if size.GetBytes() > MaxBytes {
 		return ErrTooLarge
@@ -88,15 +89,22 @@ func (r *Rows) build(size Size, rows iter.Seq[*Row]) (err error) {
 	r.slots = offheap.GetArray[uint32](r.mapping, r.start, computeSlotCount(size.recordCount))
 	clear(r.slots)
 	r.end, r.multiplier = len(r.slots)*slotBytes, rand.Uint64()|1
-	r.meanRecordBytes = size.recordBytes / max(1, size.recordCount)
-	key := []byte(r.prefix)
+	key, value := []byte(r.prefix), []byte(nil)
 	for row := range rows {
 		key = append(key[:len(r.prefix)], row.Suffix...)
 		hash := change.ComputeKeyHash(key)
 		position, _ := r.findRecord(hash, row.Suffix, new(Row))
-		r.appendRecord(hash, position, row)
+		stored := *row
+		r.template.compressRow(&stored, &value)
+		r.appendRecord(hash, position, &stored)
 	}
+	r.meanRecordBytes = len(r.getRecords()) / max(1, r.recordCount)
 	return nil
+}
+
+// GetExpandedBytes is at least the size of a Transfer of r.
+func (r *Rows) GetExpandedBytes() int {
+	return r.GetBytes() + roundUpToPages(r.recordCount*r.template.getMaxSavedBytes())
 }
 
 // GetBytes returns the resident memory of r.
@@ -113,7 +121,7 @@ func (r *Rows) GetMeanRecordBytes() int { return r.meanRecordBytes }
 // ComputeMeanRowBytes returns about the mean length of a key and its value.
 func (r *Rows) ComputeMeanRowBytes() int {
 	recordBytes := r.end - len(r.slots)*slotBytes - r.garbageBytes
-	return len(r.prefix) + max(0, recordBytes/max(1, r.recordCount)-headerBytes)
+	return len(r.prefix) + max(0, recordBytes/max(1, r.recordCount)-headerBytes) + r.template.textBytes
 }
 
 // Free returns the memory. Afterwards Get has no result, and no other method may be called.
@@ -185,19 +193,20 @@ func (r *Rows) getAddress(offset int) int {
 	return int(uintptr(unsafe.Pointer(unsafe.SliceData(r.bytes)))) + offset
 }
 
-// Peek sets entry to the value or the absence of key. Its Value aliases r until the next write.
+// Peek sets entry to the value or the absence of key. Its Value is valid until the next write or, with
+// Allocator.CompressesValues, the next Peek.
 func (r *Rows) Peek(hash uint64, key []byte, entry *entrytable.Entry) {
 	position, _ := r.locateSlot(hash)
-	r.peekAt(hash, position, key[len(r.prefix):], entry)
+	r.PeekAt(hash, position, key, entry)
 }
 
 // PeekAt is Peek with a position from LocateRecord.
 func (r *Rows) PeekAt(hash uint64, position int, key []byte, entry *entrytable.Entry) {
-	r.peekAt(hash, position, key[len(r.prefix):], entry)
+	r.peekAt(hash, position, key[len(r.prefix):], entry, &r.allocator.peekedValue)
 }
 
-// peekAt tries the slot at position first.
-func (r *Rows) peekAt(hash uint64, position int, suffix []byte, entry *entrytable.Entry) {
+// peekAt tries the slot at position first. It expands a compressed value into buffer.
+func (r *Rows) peekAt(hash uint64, position int, suffix []byte, entry *entrytable.Entry, buffer *[]byte) {
 	var row Row
 	slot := r.slots[position]
 	if slot == 0 || row.decodeRecord(r.bytes, getOffset(slot)) == 0 || string(row.Suffix) != string(suffix) {
@@ -205,19 +214,23 @@ func (r *Rows) peekAt(hash uint64, position int, suffix []byte, entry *entrytabl
 			row = Row{Version: r.absentFrom, IsDeleted: true}
 		}
 	}
+	r.template.expandRow(&row, buffer)
 	entry.Value, entry.ValidFrom, entry.Found = row.Value, row.Version, !row.IsDeleted
 	entry.Generation, entry.AsOf, entry.Moment = r.generation, 0, freshness.UnknownMoment
 }
 
 // Get is Peek beside the writer, with a Value that copyValue returned. position is a result of LocateRecord. It
 // reports false if r is freed or a write lasts. copyValue can run more than once, and must not retain its argument.
-func (r *Rows) Get(hash uint64, position int, key []byte, entry *entrytable.Entry, copyValue func([]byte) []byte) bool {
+// buffer is scratch memory.
+func (r *Rows) Get(
+	hash uint64, position int, key []byte, entry *entrytable.Entry, buffer *[]byte, copyValue func([]byte) []byte,
+) bool {
 	for range maxReadAttempts {
 		before := r.sequence.Load()
 		if before%2 != 0 {
 			continue
 		}
-		if r.peekAt(hash, position, key[len(r.prefix):], entry); entry.Found {
+		if r.peekAt(hash, position, key[len(r.prefix):], entry, buffer); entry.Found {
 			entry.Value = copyValue(entry.Value)
 		}
 		offheap.OrderEarlierLoads()
@@ -238,7 +251,7 @@ func (r *Rows) ApplyChange(hash uint64, key []byte, entry *entrytable.Entry) (*R
 	if !row.isStorable() {
 		return r, ErrTooLarge
 	}
-	if r.putRow(hash, &row) {
+	if r.template.compressRow(&row, &r.allocator.writtenValue); r.putRow(hash, &row) {
 		return r, nil
 	}
 	compacted, err := r.compactRecords(new(row)) // The copy keeps row on the stack.
@@ -296,7 +309,17 @@ func (r *Rows) appendRecord(hash uint64, position int, row *Row) {
 
 func (r *Rows) getRecords() []byte { return r.bytes[len(r.slots)*slotBytes : r.end] }
 
-// compactRecords returns a copy of r with next. It keeps the tombstones of the transaction of next: at that index, a
+// iterateSlots yields the stored rows and tombstones in the order of their hashes. The Row is reused.
+func (r *Rows) iterateSlots(yield func(*Row) bool) {
+	var row Row
+	for _, slot := range r.slots {
+		if slot != 0 && row.decodeRecord(r.bytes, getOffset(slot)) > 0 && !yield(&row) {
+			return
+		}
+	}
+}
+
+// compactRecords returns a copy of r with next, which is in the stored form. It keeps the tombstones of the transaction of next: at that index, a
 // key that the transaction has yet to add is not absent.
 func (r *Rows) compactRecords(next *Row) (*Rows, error) {
 	compacted := &Rows{generation: r.generation, absentFrom: r.absentFrom, prefix: r.prefix, allocator: r.allocator}
@@ -319,11 +342,18 @@ func (r *Rows) compactRecords(next *Row) (*Rows, error) {
 			yield(next)
 		}
 	}
+	if r.allocator.CompressesValues {
+		compacted.template = selectTemplate(r.template, r.iterateSlots, 1)
+	}
+	rows := iter.Seq[*Row](keptRows)
+	if compacted.template != r.template {
+		rows = r.template.expandRows(keptRows)
+	}
 	var size Size
-	for row := range keptRows {
+	for row := range rows {
 		size.AddRow(row)
 	}
-	err := compacted.build(size, keptRows)
+	err := compacted.build(size, rows)
 	if err == nil && isOrdered {
 		compacted.BuildOrder()
 	}

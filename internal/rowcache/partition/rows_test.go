@@ -49,7 +49,7 @@ func applyChange(t testing.TB, current *atomic.Pointer[Rows], number int, index 
 func getEntry(rows *Rows, key []byte, entry *entrytable.Entry) bool {
 	hash := entrytable.ComputeHash(key)
 	position, _ := rows.LocateRecord(hash)
-	return rows.Get(hash, position, key, entry, slices.Clone)
+	return rows.Get(hash, position, key, entry, new([]byte), slices.Clone)
 }
 
 func TestRowsMatchModel(t *testing.T) {
