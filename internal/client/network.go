@@ -10,11 +10,15 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
+// keepAliveIdle is below the idle timeouts of address translators. Pings detect the failures of connections in use, so
+// the probes serve only standby connections, of which a cache has thousands.
+const keepAliveIdle = time.Minute
+
 func newNetwork(dial dialerNetwork) wire.Network {
 	if dial != nil {
 		return resettingNetwork{dial}
 	}
-	return resettingNetwork{wire.TCP{ConnectsOnce: true}}
+	return resettingNetwork{wire.TCP{ConnectsOnce: true, KeepAliveIdle: keepAliveIdle}}
 }
 
 // resettingNetwork makes the kernel discard the unsent output of a socket that is closed. It would otherwise go on

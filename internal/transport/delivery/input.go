@@ -155,9 +155,15 @@ func (c *Conn) HasPeerClosed() bool {
 // StopObservingInput is for a protocol that never calls GetArrivalTime or Receive.
 func (c *Conn) StopObservingInput() { c.isUnobserved.Store(true) }
 
+// detachedKeepAliveIdle precedes the first keepalive probe to a Go client. Most of those connections are standby ones,
+// and the probes only release the descriptors of clients whose host has failed.
+const detachedKeepAliveIdle = 2 * time.Minute
+
 // DetachInput returns c for package wire, which dates its input itself. Large and blocking writes still pass through c.
 func (c *Conn) DetachInput() net.Conn {
-	c.StopObservingInput()
+	if c.StopObservingInput(); c.socket != nil {
+		c.socket.setKeepAliveIdle(detachedKeepAliveIdle)
+	}
 	direct, _ := c.Conn.(wire.TryWriter)
 	timer, _ := c.Conn.(wire.ArrivalTimer)
 	return &detachedConn{Conn: c, input: c.Conn, direct: direct, timer: timer}

@@ -237,6 +237,10 @@ func (s *socket) shortenKeepAlive() {
 	s.setOption(unix.TCP_KEEPIDLE, 1)
 }
 
+func (s *socket) setKeepAliveIdle(idle time.Duration) {
+	s.setOption(unix.TCP_KEEPIDLE, int(idle/time.Second))
+}
+
 // setOption ignores errors: they mean that the socket is closed, which the next read reports.
 func (s *socket) setOption(option, value int) {
 	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value) })

@@ -50,5 +50,6 @@ func (*socket) hasUnsentOutput() bool                { return false }
 func (*socket) isPeerWindowFull() bool               { return false }
 func (*socket) shutDown()                            {}
 func (*socket) shortenKeepAlive()                    {}
+func (*socket) setKeepAliveIdle(time.Duration)       {}
 
 func (*socket) readPeerWindow() (_, _ uint64, isOpen bool) { return 0, 0, false }

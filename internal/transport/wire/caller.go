@@ -56,6 +56,13 @@ type Caller struct {
 	stalls           *watch.StallMonitor
 }
 
+// acknowledgementDelayer is a socket whose next request can carry the acknowledgement of a reply, which otherwise
+// takes a packet of its own.
+type acknowledgementDelayer interface {
+	// DelayAcknowledgements must not be concurrent with a write.
+	DelayAcknowledgements()
+}
+
 // DialCaller connects to a service that carries calls.
 func (e *Endpoint) DialCaller(ctx context.Context, address string, service Service) (*Caller, error) {
 	conn, err := e.Dial(ctx, address, service)
@@ -64,6 +71,9 @@ func (e *Endpoint) DialCaller(ctx context.Context, address string, service Servi
 	}
 	if service == ServiceClient && !e.SendsImmediately {
 		conn.pacer = &e.pacer
+	}
+	if socket, canDelay := conn.transport.(acknowledgementDelayer); canDelay {
+		socket.DelayAcknowledgements()
 	}
 	caller := &Caller{Conn: conn, origin: time.Now(), stalls: e.Stalls}
 	caller.replies = caller.replyArray[:0]

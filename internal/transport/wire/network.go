@@ -30,11 +30,14 @@ type TCP struct {
 	// ConnectsOnce leaves the repetition of a SYN to the kernel. The attempts of connectRepeatedly, from thousands of
 	// dialers, would keep a host's network saturated.
 	ConnectsOnce bool
+	// KeepAliveIdle is the silence before a dialed socket's first keepalive probe. Zero is the default of package net.
+	KeepAliveIdle time.Duration
 }
 
 // Dial implements Network.
 func (t TCP) Dial(ctx context.Context, address string) (socket net.Conn, err error) {
-	connect := func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) }
+	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: t.KeepAliveIdle}}
+	connect := func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", address) }
 	if t.ConnectsOnce {
 		socket, err = connect(ctx)
 	} else {

@@ -204,6 +204,24 @@ func (s *rawSocket) handleEvent(descriptor uintptr) (isDone bool) {
 	return true
 }
 
+// DelayAcknowledgements implements acknowledgementDelayer. Linux acknowledges the input of a connection at once, unless
+// that has just answered input within its delay of 40 ms. So each write after a longer gap must renew the option.
+func (s *rawSocket) DelayAcknowledgements() {
+	const minRenewalGap = 20 * time.Millisecond
+	origin, writtenAt := time.Now(), -minRenewalGap
+	s.output.attempt = func(descriptor uintptr) (isDone bool) {
+		now := time.Since(origin)
+		if now-writtenAt >= minRenewalGap {
+			var isQuick int32
+			// A failure costs only an acknowledgement.
+			_, _, _ = syscall.RawSyscall6(syscall.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+				uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+		}
+		writtenAt = now
+		return s.output.attemptWrite(descriptor)
+	}
+}
+
 func (t *transfer) attemptWrite(descriptor uintptr) (isDone bool) {
 	for t.count < len(t.data) && t.errno == 0 {
 		length := min(len(t.data)-t.count, maxRawWriteBytes)
