@@ -9,18 +9,21 @@ import (
 type decodedChanges struct {
 	changes []change.Change
 	hashes  []uint64
+	// offsets are those of the changes in their segment.
+	offsets []uint32
 }
 
 // maxDecodedCount keeps the scratch memory of a large transaction small.
 const maxDecodedCount = 4096
 
-// decodeBatch decodes up to maxDecodedCount changes, and returns the others.
-func (c *decodedChanges) decodeBatch(batch change.Batch) (remaining change.Batch) {
-	c.changes, c.hashes = c.changes[:0], c.hashes[:0]
-	for len(batch) > 0 && len(c.changes) < maxDecodedCount {
-		var next change.Change
-		next, batch = batch.CutFirst()
-		c.changes, c.hashes = append(c.changes, next), append(c.hashes, change.ComputeKeyHash(next.Key))
+// decodeBatch decodes up to maxDecodedCount changes from offset on, and returns the offset of the others.
+func (c *decodedChanges) decodeBatch(batch change.Batch, offset int) (endOffset int) {
+	c.changes, c.hashes, c.offsets = c.changes[:0], c.hashes[:0], c.offsets[:0]
+	for offset < len(batch) && len(c.changes) < maxDecodedCount {
+		c.changes, c.offsets = append(c.changes, change.Change{}), append(c.offsets, uint32(offset))
+		next := &c.changes[len(c.changes)-1]
+		offset = next.DecodeAt(batch, offset)
+		c.hashes = append(c.hashes, change.ComputeKeyHash(next.Key))
 	}
-	return batch
+	return offset
 }

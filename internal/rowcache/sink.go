@@ -10,14 +10,15 @@ import (
 
 // ApplySegment implements stream.Sink.
 func (d *Dataset) ApplySegment(segment change.Segment) error {
-	remaining := d.decoded.decodeBatch(segment.Changes)
+	offset := d.decoded.decodeBatch(segment.Changes, 0)
 	d.store.Lock()
 	defer d.store.Unlock()
 	previousBytes := d.window.byteCount
-	d.applyDecodedChanges()
-	for len(remaining) > 0 {
-		remaining = d.decoded.decodeBatch(remaining)
-		d.applyDecodedChanges()
+	if len(segment.Changes) > 0 {
+		bufferNumber := d.window.segments.addBuffer(segment.Changes)
+		for d.applyDecodedChanges(bufferNumber); offset < len(segment.Changes); d.applyDecodedChanges(bufferNumber) {
+			offset = d.decoded.decodeBatch(segment.Changes, offset)
+		}
 	}
 	d.window.through = segment.Through
 	maxBytes := d.owner.ComputeWindowLimit()
@@ -29,18 +30,19 @@ func (d *Dataset) ApplySegment(segment change.Segment) error {
 	return nil
 }
 
-func (d *Dataset) applyDecodedChanges() {
+// applyDecodedChanges takes the number of their segment in window.segments.
+func (d *Dataset) applyDecodedChanges(bufferNumber uint32) {
 	changes, hashes := d.decoded.changes, d.decoded.hashes
-	d.window.prefetchBuckets(hashes)
 	for start := 0; start < len(changes); start += entrytable.PrefetchCount {
 		end := min(len(changes), start+entrytable.PrefetchCount)
-		d.applyGroup(changes[start:end], hashes[start:end])
+		d.applyGroup(changes[start:end], hashes[start:end], bufferNumber, d.decoded.offsets[start:end])
 	}
 }
 
 // applyGroup takes up to entrytable.PrefetchCount changes, and overlaps the cache misses of their entries and rows.
-func (d *Dataset) applyGroup(changes []change.Change, hashes []uint64) {
+func (d *Dataset) applyGroup(changes []change.Change, hashes []uint64, bufferNumber uint32, offsets []uint32) {
 	var partitions [entrytable.PrefetchCount]*trackedPartition
+	d.window.prefetchBuckets(hashes)
 	d.partitions.locateChanges(changes, hashes, partitions[:len(changes)])
 	d.store.Table.Prefetch(hashes)
 	for i := range changes {
@@ -49,11 +51,12 @@ func (d *Dataset) applyGroup(changes []change.Change, hashes []uint64) {
 			d.applyTableStatus(table, committed)
 			continue
 		}
-		version := keyVersion{index: committed.Index, value: committed.Value, isFound: committed.Kind == change.KindSet}
-		next := windowChange{hash: hashes[i], key: committed.Key, keyVersion: version}
+		var next windowChange
+		next.hash, next.key, next.replacedLocation = hashes[i], committed.Key, d.window.replacedValues.getLastLocation()
+		next.index, next.value, next.isFound = committed.Index, committed.Value, committed.Kind == change.KindSet
 		d.updateEntry(&next)
 		d.updatePartition(partitions[i], &next)
-		d.window.addChange(&next)
+		d.window.addChange(&next, logLocation{bufferNumber: bufferNumber, offset: offsets[i]})
 	}
 }
 
@@ -72,8 +75,8 @@ func (d *Dataset) updateEntry(next *windowChange) {
 
 func (d *Dataset) keepReplacedVersion(next *windowChange, replaced *entrytable.Entry) {
 	if !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
-		next.replaced = keyVersion{index: replaced.ValidFrom, value: d.replacedValues.CopyBytes(replaced.Value),
-			isFound: replaced.Found}
+		next.replaced = replacedVersion{index: replaced.ValidFrom, byteCount: uint32(len(replaced.Value)), isFound: replaced.Found}
+		next.replacedLocation = d.window.replacedValues.addValues(replaced.Value)
 	}
 }
 

@@ -41,7 +41,7 @@ type orderClass struct {
 }
 
 func (w *window) findFirstAfter(index freshness.CommitIndex) (number int) {
-	return w.first + sort.Search(w.end-w.first, func(i int) bool { return w.getChange(w.first+i).index > index })
+	return w.first + sort.Search(w.end-w.first, func(i int) bool { return w.getRecord(w.first+i).index > index })
 }
 
 func (d *Dataset) getOrderClass(key []byte) *orderClass {
@@ -76,14 +76,14 @@ func (d *Dataset) extendWindowOrder(prefix []byte) (isComplete bool) {
 	order, class := d.windowOrder, d.getOrderClass(prefix)
 	order.classifiedEnd = max(order.classifiedEnd, w.first)
 	for end := min(w.end, order.classifiedEnd+4*maxScannedChanges); order.classifiedEnd < end; order.classifiedEnd++ {
-		other := d.getOrderClass(w.getChange(order.classifiedEnd).key)
+		other := d.getOrderClass(w.getKey(order.classifiedEnd))
 		other.unsorted = append(other.unsorted, order.classifiedEnd)
 		order.byteCount += numberBytes
 	}
 	count := min(len(class.unsorted), maxScannedChanges)
 	for _, number := range class.unsorted[:count] {
 		if number >= w.first {
-			key, keyCount := w.getChange(number).key, class.keys.Len()
+			key, keyCount := w.getKey(number), class.keys.Len()
 			class.keys.Insert(string(key))
 			order.byteCount += (class.keys.Len() - keyCount) * (orderKeyOverheadBytes + len(key))
 		}
@@ -112,7 +112,7 @@ func (d *Dataset) iterateChangedKeys(bounds keyspace.Bounds, knownIndex freshnes
 	if w.end-first <= max(maxScannedChanges, scannedChangesPerKey*olderKeyCount) {
 		var keys [][]byte
 		for number := first; number < w.end; number++ {
-			if key := w.getChange(number).key; bounds.Contains(key) {
+			if key := w.getKey(number); bounds.Contains(key) {
 				keys = append(keys, key)
 			}
 		}

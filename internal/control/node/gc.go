@@ -90,7 +90,10 @@ func computeGCPercent(role topology.Role, cacheMemoryBytes, liveBytes, recentByt
 	if role == topology.RoleCache {
 		// A cache that only serves hits allocates little, and returns the memory that its fills needed.
 		// A small one gets little garbage, so that its resident memory stays near max_memory.
-		minPercent, garbageBytes = 10, min(minGarbageBytes, minCacheGarbageBytes+min(2*recentBytes, max(cacheMemoryBytes/8, 2*minCacheGarbageBytes)))
+		// The windows of a high write rate have no pointers, so they allow garbage through liveBytes.
+		maxAddedBytes := max(cacheMemoryBytes/8, 2*minCacheGarbageBytes)
+		addedBytes := max(min(2*recentBytes, maxAddedBytes), min(10*recentBytes, liveBytes/2))
+		minPercent, garbageBytes = 10, min(minGarbageBytes, minCacheGarbageBytes+addedBytes)
 	}
 	return max(minPercent, int(100*garbageBytes/max(liveBytes, runtimeMinHeapBytes)))
 }

@@ -52,3 +52,9 @@ func TestStoreAllowsAQuarterOfItsHeapAsGarbage(t *testing.T) {
 		require.Equal(t, 25, computeGCPercent(role, 0, 1<<30, 0))
 	}
 }
+
+func TestCacheAllowsHalfOfItsHeapAsGarbageOnlyWhileItAllocates(t *testing.T) {
+	const cacheMemoryBytes, liveBytes = 40 << 20, 80 << 20
+	require.Equal(t, 10, computeGCPercent(topology.RoleCache, cacheMemoryBytes, liveBytes, 0))
+	require.Equal(t, 60, computeGCPercent(topology.RoleCache, cacheMemoryBytes, liveBytes, 1<<30))
+}

@@ -66,7 +66,7 @@ func (b Batch) All() iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		var change Change
 		for offset := 0; offset < len(b); {
-			if offset = change.decodeAt(b, offset); offset > len(b) || !yield(change) {
+			if offset = change.DecodeAt(b, offset); offset > len(b) || !yield(change) {
 				return
 			}
 		}
@@ -75,7 +75,7 @@ func (b Batch) All() iter.Seq[Change] {
 
 // CutFirst returns the first change of b, which must be valid and not empty, and the others.
 func (b Batch) CutFirst() (first Change, remaining Batch) {
-	end := first.decodeAt(b, 0)
+	end := first.DecodeAt(b, 0)
 	return first, b[end:]
 }
 
@@ -95,16 +95,16 @@ func (b Batch) TrimThrough(index freshness.CommitIndex) Batch {
 func (b Batch) Validate() error {
 	var change Change
 	for offset := 0; offset < len(b); {
-		if offset = change.decodeAt(b, offset); offset > len(b) {
+		if offset = change.DecodeAt(b, offset); offset > len(b) {
 			return codec.ErrMalformed
 		}
 	}
 	return nil
 }
 
-// decodeAt sets c to the change at offset and returns its end, which exceeds len(b) if it is malformed.
+// DecodeAt sets c to the change at offset and returns its end, which exceeds len(b) if it is malformed.
 // Every node decodes every change several times, and a codec.Decoder takes twice as long.
-func (c *Change) decodeAt(b Batch, offset int) int {
+func (c *Change) DecodeAt(b Batch, offset int) int {
 	index, offset := decodeUint(b, offset)
 	slotAndKind, offset := decodeUint(b, offset)
 	keyLength, keyStart := decodeUint(b, offset)
@@ -147,7 +147,7 @@ func (s Segment) Validate() error {
 	}
 	var change Change
 	for offset, lowestIndex := 0, s.From+1; offset < len(s.Changes); {
-		if offset = change.decodeAt(s.Changes, offset); offset > len(s.Changes) {
+		if offset = change.DecodeAt(s.Changes, offset); offset > len(s.Changes) {
 			return codec.ErrMalformed
 		}
 		if change.Index < lowestIndex || change.Index > s.Through {

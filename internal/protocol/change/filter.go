@@ -37,9 +37,14 @@ func (p *Partition) excludesChange(change *Change) bool {
 	return len(p.Tables) > 0 && !p.Slots.Contains(change.Slot) && containsTableOf(p.Tables, change.Key) && keyspace.GetHashTag(change.Key) != nil
 }
 
+// containsTableOf relies on the absence of a colon from the name of a table.
 func containsTableOf(tables []string, key []byte) bool {
-	table := keyspace.GetTable(key)
-	return slices.ContainsFunc(tables, func(name string) bool { return name == string(table) })
+	for _, name := range tables {
+		if len(key) > len(name) && key[len(name)] == ':' && string(key[:len(name)]) == name {
+			return true
+		}
+	}
+	return false
 }
 
 // Matches reports whether f selects change.
@@ -63,14 +68,17 @@ func (f *Filter) AppendMatches(output, input Batch, after freshness.CommitIndex)
 	// input[runStart:start] is selected and not copied yet.
 	runStart, start := 0, 0
 	for end := 0; start < len(input); start = end {
-		if end = change.decodeAt(input, start); end > len(input) {
+		if end = change.DecodeAt(input, start); end > len(input) {
 			break
 		}
 		if change.Index <= after || !f.Matches(&change) {
-			if len(output)+start-runStart > max(cap(output), largeOutputBytes) {
-				output = append(make(Batch, 0, len(output)+len(input)-runStart), output...)
+			if runStart < start {
+				if len(output)+start-runStart > max(cap(output), largeOutputBytes) {
+					output = append(make(Batch, 0, len(output)+len(input)-runStart), output...)
+				}
+				output = append(output, input[runStart:start]...)
 			}
-			output, runStart = append(output, input[runStart:start]...), end
+			runStart = end
 		}
 	}
 	return append(output, input[runStart:start]...)
