@@ -3,6 +3,7 @@ package stream
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,6 +23,8 @@ type partition struct {
 
 	mutex sync.Mutex
 	tail  *change.Tail
+	// scratch is reused, because a segment that grows by appends allocates five times its size.
+	scratch change.Batch
 }
 
 // extendSegment adds the selected changes that follow segment, up to about target or the size of a frame.
@@ -45,7 +48,10 @@ func (p *partition) extendFromTail(segment *change.Segment, target freshness.Com
 		through = start
 		p.tail.Reset(start)
 	}
-	if next := (change.Segment{From: through, Through: through}); through < target && p.extendFromFeed(&next, target) == nil {
+	if next := (change.Segment{From: through, Through: through, Changes: p.scratch}); through < target && p.extendFromFeed(&next, target) == nil {
+		if cap(next.Changes) <= largeSegmentBytes {
+			p.scratch, next.Changes = next.Changes[:0], slices.Clone(next.Changes)
+		}
 		p.tail.Append(next)
 	}
 	err := p.tail.ReadChanges(start, func(stored change.Segment) bool {

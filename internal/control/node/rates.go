@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -78,6 +79,20 @@ func takeCounterSample(metrics prometheus.Gatherer) counterSample {
 	return counterSample{totals: totals, takenAt: time.Now()}
 }
 
+// buildAgeReport is buildReport for the ages and CannotCommit alone, at a fraction of its cost.
+func (s Status) buildAgeReport() (diagnosis.Report, error) {
+	report := diagnosis.Report{Stream: diagnosis.Stream{AgeMilliseconds: s.AgeMilliseconds}, CannotCommit: s.CannotCommit}
+	streams, hasStreams := s.Details["streams"]
+	if !hasStreams {
+		return report, nil
+	}
+	content, err := json.Marshal(streams)
+	if err == nil {
+		err = json.Unmarshal(content, &report.Streams)
+	}
+	return report, err
+}
+
 // sampleRates keeps Status.Rates and the peak age up to date until ctx ends. It runs without viewers too, because it
 // records when an impairment began.
 func (n *node) sampleRates(ctx context.Context) {
@@ -93,7 +108,7 @@ func (n *node) sampleRates(ctx context.Context) {
 		}
 		// A paused node can catch up before it takes its next sample.
 		pause := diagnosis.Age(time.Since(dueAt))
-		report, err := n.getStatus().buildReport() // An empty report has an unknown age.
+		report, err := n.getStatus().buildAgeReport() // An empty report has an unknown age.
 		ages = n.recordPeakAge(ages, max(report.GetOwnAge(n.env.Self.Role), pause))
 		if role := n.env.Self.Role; role != topology.RoleSource && role != topology.RoleCache {
 			continue

@@ -95,6 +95,8 @@ type History struct {
 	unapplied []Watermark
 	// recent holds the latest verified watermarks, oldest first, and sampled one for each sampleInterval.
 	recent, sampled []Watermark
+	// recentIDs are those of recent, which a search of the watermarks themselves would load from many more cache lines.
+	recentIDs []uint64
 }
 
 // GetProgress returns the current Progress.
@@ -148,22 +150,25 @@ func (h *History) publishUnverified(watermark Watermark) {
 	}
 }
 
-func appendBounded(watermarks []Watermark, added Watermark) []Watermark {
-	return append(watermarks[max(0, len(watermarks)+1-maxHistoryLength):], added)
+func appendBounded[T any](values []T, added T) []T {
+	return append(values[max(0, len(values)+1-maxHistoryLength):], added)
 }
 
 func (h *History) publishVerified(watermark Watermark) {
-	if watermark.Moment <= h.progress.Newest.Moment || slices.ContainsFunc(h.recent, func(known Watermark) bool { return known.ID == watermark.ID }) {
+	if watermark.Moment <= h.progress.Newest.Moment || slices.Contains(h.recentIDs, watermark.ID) {
 		return
 	}
 	// Source members confirm watermarks independently, so a younger one can have a lower index.
 	// Raising the index keeps the statement true and the stamps monotonic.
 	watermark.Index = max(watermark.Index, h.progress.Newest.Index)
-	h.recent = appendBounded(h.recent, watermark)
+	h.recent, h.recentIDs = appendBounded(h.recent, watermark), appendBounded(h.recentIDs, watermark.ID)
 	if len(h.sampled) == 0 || watermark.Moment-h.sampled[len(h.sampled)-1].Moment >= Moment(sampleInterval) {
 		h.sampled = appendBounded(h.sampled, watermark)
 	}
-	youngIndex := sort.Search(len(h.recent), func(i int) bool { return watermark.Moment-h.recent[i].Moment < Moment(holdBack) })
+	youngIndex := len(h.recent) - 1
+	for youngIndex > 0 && watermark.Moment-h.recent[youngIndex-1].Moment < Moment(holdBack) {
+		youngIndex--
+	}
 	h.progress.Newest, h.progress.HeldBack = watermark, h.recent[max(0, youngIndex-1)]
 }
 

@@ -48,6 +48,9 @@ type Builder struct {
 	inputBuffers sync.Map
 	// maxResidentBytes is the size from which a view may move to disk although memory is free.
 	maxResidentBytes int
+	// shareBytes is the result of hostmemory.GetShare, which each segment needs.
+	shareBytes int64
+	shareOnce  sync.Once
 }
 
 // New returns a Builder and registers its services.

@@ -45,14 +45,16 @@ const minRecentBytes = 4 << 20
 // transactions and garbage.
 func (b *Builder) getMemoryLimit() int64 {
 	hostBytes := cmp.Or(b.env.HostBytes, hostmemory.GetLimit())
-	defaultBytes := min(hostBytes/2, hostmemory.GetShare())
+	b.shareOnce.Do(func() { b.shareBytes = hostmemory.GetShare() })
+	defaultBytes := min(hostBytes/2, b.shareBytes)
 	return min(cmp.Or(b.env.Config.Load().Builder.MaxMemory, defaultBytes), hostBytes-hostBytes/8)
 }
 
 // computeFreeBytes returns what the views' rows leave of the limit.
 func (b *Builder) computeFreeBytes() int64 {
 	freeBytes := b.getMemoryLimit()
-	for _, w := range b.listAllWorkers() {
+	var buffer [16]*worker
+	for _, w := range b.appendAllWorkers(buffer[:0]) {
 		freeBytes -= w.dataset.metrics.getMemoryBytes()
 	}
 	return freeBytes

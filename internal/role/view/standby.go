@@ -3,7 +3,6 @@ package view
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -78,8 +77,12 @@ func (b *Builder) getStandbyWorkers() []*worker {
 }
 
 // listAllWorkers includes the standby ones.
-func (b *Builder) listAllWorkers() []*worker {
-	workers := slices.Collect(maps.Values(b.getWorkers()))
+func (b *Builder) listAllWorkers() []*worker { return b.appendAllWorkers(nil) }
+
+func (b *Builder) appendAllWorkers(workers []*worker) []*worker {
+	for _, w := range b.getWorkers() {
+		workers = append(workers, w)
+	}
 	for _, w := range b.getStandbyWorkers() {
 		if !slices.Contains(workers, w) {
 			workers = append(workers, w)

@@ -2,13 +2,15 @@
 package hostmemory
 
 import (
-	"fmt"
 	"math"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/betterfield/freshpath/internal/store/memoryfile"
 )
 
 // GetLimit returns the bytes of the host or, if that has fewer, of the container.
@@ -34,11 +36,22 @@ func GetShare() int64 {
 	return math.MaxInt64
 }
 
+// openStatistics keeps its file open until the process exits.
+var openStatistics = sync.OnceValues(func() (*os.File, error) { return os.Open("/proc/self/statm") })
+
 // ReadAnonymousBytes returns the resident memory of the process that no file backs, or zero if that is unknown.
 func ReadAnonymousBytes() int64 {
-	var totalPages, residentPages, filePages int64
-	if content, err := os.ReadFile("/proc/self/statm"); err == nil {
-		_, _ = fmt.Sscan(string(content), &totalPages, &residentPages, &filePages)
+	file, err := openStatistics()
+	if err != nil {
+		return 0
 	}
-	return (residentPages - filePages) * int64(os.Getpagesize())
+	// These are all pages, the resident ones, and those of them that a file backs.
+	var pageCounts [3]int64
+	remaining := string(memoryfile.ReadStart(file, make([]byte, 128)))
+	for i := range pageCounts {
+		var field string
+		field, remaining, _ = strings.Cut(remaining, " ")
+		pageCounts[i], _ = strconv.ParseInt(field, 10, 64)
+	}
+	return (pageCounts[1] - pageCounts[2]) * int64(os.Getpagesize())
 }

@@ -1,4 +1,4 @@
-// Package memoryfile writes to the files of a volatile directory, which are in memory.
+// Package memoryfile accesses files that are in memory: those of a volatile directory, and those of /proc.
 package memoryfile
 
 import "github.com/cockroachdb/pebble/v2/vfs"

@@ -44,8 +44,8 @@ type Row struct {
 type Table struct {
 	seed   uint64
 	shards [shardCount]shard
-	// memoryBytes is the sum of shard.getMemoryBytes.
-	memoryBytes int
+	// These are the sums over the shards.
+	memoryBytes, rowCount, liveBytes int
 }
 
 type shard struct {
@@ -132,12 +132,14 @@ func (s *shard) allocateContent(c *Cursor, tag uint64, usedBytes int) []byte {
 	}
 	if c.byteCount == 0 {
 		s.rowCount++
+		c.table.rowCount++
 	}
 	offset := len(s.arena)
 	arena := codec.AppendBytes(codec.AppendUint(s.arena, capacity), c.Key)
 	s.arena = arena[:len(arena)+contentBytes]
 	s.index[position] = uint64(offset+1)<<tagBitCount | tag
 	s.liveBytes += len(s.arena) - offset - c.byteCount
+	c.table.liveBytes += len(s.arena) - offset - c.byteCount
 	return s.arena[len(arena):]
 }
 
@@ -149,8 +151,8 @@ func (c *Cursor) Delete() {
 	s, _ := c.table.locateHash(c.hash)
 	vacant := c.position
 	s.unshareIndex()
-	s.rowCount--
-	s.liveBytes -= c.byteCount
+	s.rowCount, s.liveBytes = s.rowCount-1, s.liveBytes-c.byteCount
+	c.table.rowCount, c.table.liveBytes = c.table.rowCount-1, c.table.liveBytes-c.byteCount
 	// Each following entry moves into the vacancy unless that lies before its home position.
 	mask := uint64(len(s.index) - 1)
 	for position := (vacant + 1) & mask; s.index[position] != 0; position = (position + 1) & mask {
@@ -193,13 +195,7 @@ func (t *Table) All() iter.Seq[Row] {
 }
 
 // GetSize returns the number of rows and their encoded size.
-func (t *Table) GetSize() (rowCount, byteCount int) {
-	for i := range t.shards {
-		rowCount += t.shards[i].rowCount
-		byteCount += t.shards[i].liveBytes
-	}
-	return rowCount, byteCount
-}
+func (t *Table) GetSize() (rowCount, byteCount int) { return t.rowCount, t.liveBytes }
 
 // GetMemoryBytes returns the size of the table's arrays.
 func (t *Table) GetMemoryBytes() int { return t.memoryBytes }
