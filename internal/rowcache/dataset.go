@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 // Owner is the user of a Dataset. Its methods may be called with the Store's lock.
@@ -37,14 +36,12 @@ type Dataset struct {
 	partitions   partitionDirectory
 
 	// decoded belongs to ApplySegment.
-	_       [cacheLineBytes]byte
-	decoded decodedChanges
-	// replacedValues is never reset, so each of its arrays is freed with the last change that refers to it.
-	replacedValues lookup.Arena
-	window         window
-	windowOrder    *windowOrder
-	policy         partitionPolicy
-	isClosed       bool
+	_           [cacheLineBytes]byte
+	decoded     decodedChanges
+	window      window
+	windowOrder *windowOrder
+	policy      partitionPolicy
+	isClosed    bool
 }
 
 // NewDataset returns an empty Dataset at position zero.
