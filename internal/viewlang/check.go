@@ -129,6 +129,7 @@ func (c *checker) checkAggregates() *valueType {
 		case FunctionCount:
 		case FunctionSum:
 			c.compileExpression(aggregate.argument, typeNumber|typeNull)
+			c.recordFloatArithmetic(aggregate.argument, aggregate.argument.valueType)
 		case FunctionMin, FunctionMax:
 			c.checkRank(aggregate.argument, c.definition.collation)
 			fields[aggregate.name] = aggregate.argument.valueType.getCopiedType()

@@ -300,6 +300,7 @@ func (c *compiler) compileExtremum(n *ast.BuiltinNode, direction int) *program {
 		operands[i] = c.compileNode(argument).convert(n, unify)
 	}
 	common, converters := unifyTypes(leaves...)
+	c.recordRealChoice(n.Arguments...)
 	c.reportOperands(n, c.checkOrder(common, c.definition.collation), n.Arguments...)
 	c.recordColumnOrder(c.expression, c.definition.collation, n.Arguments...)
 	compare, convert := newComparator(common, c.definition.collation), common.newComparisonConverter(common, common)

@@ -100,7 +100,8 @@ type Definition struct {
 	HasCanonicalText bool
 	// ColumnOrders is set by Compile.
 	ColumnOrders []ColumnOrder
-	// RealComparisons is set by Compile. It describes each comparison of a SQL real that can have another result in SQL.
+	// RealComparisons is set by Compile. It describes each comparison of a SQL real that can have another result in SQL,
+	// and each such computation with a float.
 	RealComparisons []error
 	// ReadsViews says that an input is a view.
 	ReadsViews bool

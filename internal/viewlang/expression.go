@@ -207,8 +207,15 @@ func (c *compiler) compileCall(node ast.Node, callee *function, arguments ...ast
 			_, err := findComparedType(t, t)
 			c.reportOperands(node, err, argument)
 		}
+		if callee.floatUse == floatUseRounded {
+			c.recordFloatArithmetic(c.expression, operands[i].valueType)
+		}
 	}
-	return newCall(node, callee, operands...)
+	call := newCall(node, callee, operands...)
+	if callee.floatUse == floatUseExact && operands[0].valueType.getFloatName() != "" {
+		call.valueType = &valueType{kind: kindNumber, floatName: operands[0].valueType.getFloatName()}
+	}
+	return call
 }
 
 func (c *compiler) compileBinary(n *ast.BinaryNode) *program {
@@ -286,6 +293,7 @@ func (c *compiler) compileMatch(n *ast.BinaryNode) *program {
 func (c *compiler) unifyBranches(parent, firstNode, secondNode ast.Node) (first, second *program) {
 	first, second = c.compileNode(firstNode), c.compileNode(secondNode)
 	common, converters := unifyTypes(first.valueType, second.valueType)
+	c.recordRealChoice(firstNode, secondNode)
 	for _, node := range []ast.Node{firstNode, secondNode} {
 		if t := c.compileNode(node).valueType; t.kind == kindCopyOnly && common != t {
 			c.reportOperands(parent, t.describeCopyOnly(), node)

@@ -22,6 +22,7 @@ type function struct {
 	extraStepFactor int
 	// isSearch says that the function compares text by its bytes.
 	isSearch bool
+	floatUse floatUse
 }
 
 func newFunction(result typeSet, call exactFunction, parameters ...typeSet) *function {
@@ -45,6 +46,11 @@ func (f *function) makeVariadic() *function {
 
 func (f *function) makeSearch() *function {
 	f.isSearch = true
+	return f
+}
+
+func (f *function) setFloatUse(use floatUse) *function {
+	f.floatUse = use
 	return f
 }
 
@@ -72,7 +78,7 @@ var (
 	sliceAccess   = newFunction(typeString|typeArray|typeNull, sliceOperand, typeString|typeArray|typeNull, typeNumber).makeShallow(0)
 	arrayLiteral  = newFunction(typeArray, func(operands ...any) (any, error) { return append([]any{}, operands...), nil }, typeAny).makeShallow(0)
 	objectLiteral = newFunction(typeObject, buildObject, typeAny).makeShallow(objectStepCount)
-	addition      = newFunction(typeNumber, addNumbers, typeNumber).makePlain(addPlain)
+	addition      = newFunction(typeNumber, addNumbers, typeNumber).makePlain(addPlain).setFloatUse(floatUseRounded)
 	concatenation = newFunction(typeString, addOperands, typeString)
 	negation      = newFunction(typeBoolean, func(operands ...any) (any, error) { return operands[0] == false, nil }, typeBoolean).
 			makePlain(negatePlain)
@@ -81,18 +87,18 @@ var (
 var unaryOperators = map[string]*function{
 	"!":   negation,
 	"not": negation,
-	"+":   newFunction(typeNumber, func(operands ...any) (any, error) { return operands[0], nil }, typeNumber),
-	"-":   newFunction(typeNumber, func(operands ...any) (any, error) { return subtractNumbers(0, operands[0]) }, typeNumber),
+	"+":   newFunction(typeNumber, func(operands ...any) (any, error) { return operands[0], nil }, typeNumber).setFloatUse(floatUseExact),
+	"-":   newFunction(typeNumber, func(operands ...any) (any, error) { return subtractNumbers(0, operands[0]) }, typeNumber).setFloatUse(floatUseExact),
 }
 
 var binaryOperators = map[string]*function{
-	"+":  newFunction(typeOrdered, addOperands, typeOrdered).makePlain(addPlain),
-	"-":  newFunction(typeNumber, subtractNumbers, typeNumber).makePlain(subtractPlain),
-	"*":  newFunction(typeNumber, multiplyNumbers, typeNumber).makePlain(multiplyPlain),
-	"/":  newFunction(typeNumber, newDivision(func(a, b *big.Rat) *big.Rat { return new(big.Rat).Quo(a, b) }), typeNumber),
-	"%":  newFunction(typeNumber, newDivision(computeRemainder), typeNumber),
-	"**": newFunction(typeNumber, computePower, typeNumber),
-	"^":  newFunction(typeNumber, computePower, typeNumber),
+	"+":  newFunction(typeOrdered, addOperands, typeOrdered).makePlain(addPlain).setFloatUse(floatUseRounded),
+	"-":  newFunction(typeNumber, subtractNumbers, typeNumber).makePlain(subtractPlain).setFloatUse(floatUseRounded),
+	"*":  newFunction(typeNumber, multiplyNumbers, typeNumber).makePlain(multiplyPlain).setFloatUse(floatUseRounded),
+	"/":  newFunction(typeNumber, newDivision(func(a, b *big.Rat) *big.Rat { return new(big.Rat).Quo(a, b) }), typeNumber).setFloatUse(floatUseRounded),
+	"%":  newFunction(typeNumber, newDivision(computeRemainder), typeNumber).setFloatUse(floatUseRounded),
+	"**": newFunction(typeNumber, computePower, typeNumber).setFloatUse(floatUseRounded),
+	"^":  newFunction(typeNumber, computePower, typeNumber).setFloatUse(floatUseRounded),
 	"==": newFunction(typeBoolean, func(operands ...any) (any, error) { return areEqual(operands[0], operands[1]), nil }, typeAny).
 		makePlain(checkPlainEquality),
 	"!=": newFunction(typeBoolean, func(operands ...any) (any, error) { return !areEqual(operands[0], operands[1]), nil }, typeAny).
@@ -115,14 +121,14 @@ var orderingOperators = map[string]func(order int) bool{
 // functions and loops are deterministic, and their output is not much larger than their input. That
 // excludes now, date, keys, values, repeat, replace and reduce, among others.
 var functions = map[string]*function{
-	"abs":   newFunction(typeNumber, newUnary(func(x *big.Rat) *big.Rat { return new(big.Rat).Abs(x) }), typeNumber),
-	"ceil":  newFunction(typeNumber, newUnary(func(x *big.Rat) *big.Rat { return new(big.Rat).Neg(computeFloor(new(big.Rat).Neg(x))) }), typeNumber),
-	"floor": newFunction(typeNumber, newUnary(computeFloor), typeNumber),
+	"abs":   newFunction(typeNumber, newUnary(func(x *big.Rat) *big.Rat { return new(big.Rat).Abs(x) }), typeNumber).setFloatUse(floatUseExact),
+	"ceil":  newFunction(typeNumber, newUnary(func(x *big.Rat) *big.Rat { return new(big.Rat).Neg(computeFloor(new(big.Rat).Neg(x))) }), typeNumber).setFloatUse(floatUseExact),
+	"floor": newFunction(typeNumber, newUnary(computeFloor), typeNumber).setFloatUse(floatUseExact),
 	"float": newFunction(typeNumber, newConversion(func(x *big.Rat) *big.Rat { return x }), typeOrdered),
 	"int":   newFunction(typeNumber, newConversion(truncateRatio), typeOrdered),
 	"max":   newFunction(typeOrdered|typeNull, nil, typeOrdered|typeArray).makeVariadic(),
 	"min":   newFunction(typeOrdered|typeNull, nil, typeOrdered|typeArray).makeVariadic(),
-	"round": newFunction(typeNumber, roundOperand, typeNumber, typeNumber).makeLastOptional(),
+	"round": newFunction(typeNumber, roundOperand, typeNumber, typeNumber).makeLastOptional().setFloatUse(floatUseRounded),
 
 	"type":   newFunction(typeString, getTypeName, typeAny).makeShallow(0),
 	"string": newFunction(typeString|typeNull, convertToString, typeAny),

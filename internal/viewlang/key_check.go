@@ -105,7 +105,7 @@ func (t *valueType) getKeyPartType() *valueType {
 		return &valueType{kind: kindText, collation: t.collation}
 	}
 	part := &valueType{kind: t.kind, scalar: t.scalar, encoding: t.encoding, sqlName: t.sqlName, collation: t.collation}
-	part.unpaddedLiterals, part.enumLabels = t.unpaddedLiterals, t.enumLabels
+	part.unpaddedLiterals, part.enumLabels, part.floatName = t.unpaddedLiterals, t.enumLabels, t.floatName
 	part.isQuoted = t.kind == kindNumber || t.kind == kindBoolean
 	return part
 }

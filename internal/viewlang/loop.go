@@ -82,6 +82,8 @@ func (c *compiler) compileLoop(n *ast.BuiltinNode, l *loop) *program {
 	predicate := c.compilePredicate(n, element, l.predicate)
 	compiled := array.checkTypes(n, typeArray).runLoop(n, l, predicate)
 	switch n.Name {
+	case "sum":
+		c.recordFloatArithmetic(c.expression, predicate.valueType)
 	case "find":
 		compiled.valueType = element
 	case "filter":

@@ -19,7 +19,7 @@ var errRealComparison = errors.New("SQL compares a real by its binary value, and
 // recordRealComparison adds to RealComparisons if the comparison of left and right can have another result in SQL.
 func (c *compiler) recordRealComparison(left, right ast.Node) {
 	if c.hasRealLeaves(left) && !c.comparesAsReal(right) || c.hasRealLeaves(right) && !c.comparesAsReal(left) {
-		c.definition.RealComparisons = append(c.definition.RealComparisons, c.expression.field.LocateError(errRealComparison))
+		c.recordDifferenceFromSQL(c.expression, errRealComparison)
 	}
 }
 
@@ -28,7 +28,7 @@ func (c *compiler) hasRealLeaves(node ast.Node) bool {
 		return slices.ContainsFunc(list.Nodes, c.hasRealLeaves)
 	}
 	t, _ := unifyLeaves(c.compileNode(node).valueType)
-	return t.sqlName == realName
+	return t.getFloatName() == realName
 }
 
 // comparesAsReal reports whether each value of node has the same order beside the text of a real as it has in SQL
@@ -52,7 +52,7 @@ func (c *compiler) comparesAsReal(node ast.Node) bool {
 			return !isRealText
 		})
 	}
-	return t.sqlName == realName || t.kind != kindNumber && t.kind != kindJSON
+	return t.getFloatName() == realName || t.kind != kindNumber && t.kind != kindJSON
 }
 
 // classifyRealLiteral reports whether text has the value of the nearest real's text, and whether it has that real's

@@ -102,7 +102,7 @@ func mergeTypes(a, b *valueType) *valueType {
 	a, b = sortByKind(a, b)
 	merged := &valueType{
 		kind: b.kind, scalar: b.scalar, sqlName: cmp.Or(b.sqlName, a.sqlName), collation: cmp.Or(b.collation, a.collation),
-		enumLabels: mergeEnumLabels(b, a),
+		enumLabels: mergeEnumLabels(b, a), floatName: mergeFloatNames(a, b),
 	}
 	switch {
 	case a.kind == kindNull:
@@ -146,6 +146,7 @@ func (t *valueType) isJSONType() bool {
 
 func newUnion(kind typeKind, a, b *valueType) *valueType {
 	union := &valueType{kind: kind, collation: cmp.Or(a.collation, b.collation), literals: mergeLiterals(a, b)}
+	union.floatName = mergeFloatNames(a, b)
 	union.alternatives, union.alternativeCount = []*valueType{a, b}, a.alternativeCount+b.alternativeCount+2
 	for _, t := range union.alternatives {
 		if t.kind == kindJSON {

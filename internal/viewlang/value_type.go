@@ -52,6 +52,8 @@ type valueType struct {
 	encoding
 	// sqlName is the type of the SQL column whose value this can be, without its modifier.
 	sqlName string
+	// floatName is the SQL type of a float that the value can be, where sqlName does not say so.
+	floatName string
 	// collation is that of a SQL column in the value, unless it orders by bytes.
 	collation string
 	// keyColumn identifies the SQL column in a key that still identifies its SQL row.
