@@ -6,4 +6,4 @@
 - **Fix:** after a round trip of over 5 s, each client fetches the description and applies its limits. It refuses if that fails, and Go also if `ReadTimeout` has passed. Refusing every such reply would have refused slow links.
 - **Test:** "late reply gets the current budget" in each client.
 - **Cost:** one more call for such a read, and `budget_ms` in `FDESCRIBE`.
-- **What remains:** 681ca51c sends no `budget_ms`, so Python and TypeScript keep its old budget. They also keep the row of a view whose definition has changed, within the budget.
+- **What remains:** 681ca51c sends neither `budget_ms` nor [`definition`](late-reply-keeps-old-definition.md), so Python and TypeScript keep its old budget and rows.

@@ -155,7 +155,7 @@ class VectorTest(unittest.TestCase):
                 self.assertEqual(actual, vector["expected"])
 
     def test_late_reply_gets_the_current_budget(self) -> None:
-        def read_late(budget_ms: int) -> freshpath.Result | freshpath.StaleError:
+        def read_late(budget_ms: int, definition: str | None = None) -> freshpath.Result | freshpath.StaleError:
             description, now = json.loads(json.dumps(VECTORS["description"])), time.monotonic()
 
             def execute_command(name: str, *_: Any, **__: Any) -> Any:
@@ -163,6 +163,7 @@ class VectorTest(unittest.TestCase):
                 if name == "FDESCRIBE":
                     return json.dumps(description)
                 now, description["tables"]["stock"]["budget_ms"] = now + 6, budget_ms
+                description["tables"]["stock"]["definition"] = definition
                 return [b"old", struct.pack("<c5Q", b"f", 1, 1, 0, 600_000, 0)]
 
             redis_client = create_redis_mock()
@@ -172,6 +173,7 @@ class VectorTest(unittest.TestCase):
 
         self.assertIsInstance(read_late(600_000), freshpath.Result)
         self.assertIsInstance(read_late(1000), freshpath.StaleError)
+        self.assertIsInstance(read_late(600_000, "changed"), freshpath.StaleError)
 
     def test_shed_page_is_refused(self) -> None:
         redis_client = create_redis_mock()

@@ -28,6 +28,8 @@ export interface Table {
   /** An earlier release omits it. */
   budget_ms?: number;
   max_stale_ms?: number;
+  /** The fingerprint of a view. An earlier release omits it. */
+  definition?: string;
 }
 
 // A change of the configuration waits this long for the replies in transit. A later one needs the current limits.

@@ -238,7 +238,9 @@ export class Session {
     const current = elapsedMs > limitsLeaseMs ? this.connection.getCurrentTables() : undefined;
     return keys.map((key, i) => {
       const lostMs = reading && freezes?.length ? sumFreezesMs(labels, i, freezes, reading.clockMs - elapsedMs) : 0;
-      const table = current && (current.get(getTableName(key)) ?? null);
+      let table = current && (current.get(getTableName(key)) ?? null);
+      // The row of a late reply can be from the view's earlier definition.
+      if (table && table.definition !== getTable(description, key).definition) table = null;
       return checkAge(key, reply[i] as Buffer | null, labels, i, elapsedMs + lostMs, table);
     });
   }

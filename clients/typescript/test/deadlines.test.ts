@@ -104,6 +104,25 @@ await test("a late reply gets the current budget", options, async (context) => {
   }
 });
 
+await test("a late reply is refused if its view has another definition", options, async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  for (const definition of ["first", "second"]) {
+    const current = structuredClone(description) as { tables: Record<string, { definition?: string }> };
+    current.tables.stock.definition = "first";
+    const label = Buffer.alloc(41);
+    label.write("f");
+    label.writeUInt32LE(600_000, 25);
+    const sendCommand = (): Promise<Buffer[]> => {
+      [nowMs, current.tables.stock.definition] = [nowMs + 6000, definition];
+      return Promise.resolve([Buffer.from("old"), label]);
+    };
+    const redis = { callBuffer: () => Promise.resolve(JSON.stringify(current)), sendCommand } as unknown as Redis;
+    const [result] = await (await new Client(redis).createSession()).getMany(["stock:a"]);
+    assert.equal(result instanceof StaleError, definition === "second");
+  }
+});
+
 await test("a late reply repeats an FDESCRIBE that is late too", options, async (context) => {
   let nowMs = 0;
   context.mock.method(performance, "now", () => nowMs);

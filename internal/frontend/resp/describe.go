@@ -14,6 +14,8 @@ type describedTable struct {
 	IsView               bool     `json:"is_view"`
 	MaxStaleMilliseconds int64    `json:"max_stale_ms"`
 	BudgetMilliseconds   int64    `json:"budget_ms"`
+	// Definition is the fingerprint of a view.
+	Definition string `json:"definition,omitempty"`
 }
 
 // executeFDescribe replies with JSON, which has the same form in RESP2 and RESP3 and in every library.
@@ -22,6 +24,9 @@ func executeFDescribe(c *connection, _ [][]byte) error {
 	for _, table := range cfg.Tables {
 		described := describedTable{Path: table.Path.Name, IsView: table.View != nil, MaxStaleMilliseconds: table.Path.Limits.MaxStale.Milliseconds()}
 		described.BudgetMilliseconds = table.Path.Limits.Budget.Milliseconds()
+		if table.View != nil {
+			described.Definition = table.View.Fingerprint
+		}
 		for _, path := range table.AffectedPaths {
 			described.AffectedPaths = append(described.AffectedPaths, path.Name)
 		}

@@ -29,6 +29,16 @@ func TestSessionReadsItsWriteInViewDefinedLater(t *testing.T) {
 	}
 }
 
+func TestDescribeIdentifiesAViewsDefinition(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
+		for _, input := range []string{"rec", "order"} {
+			cfg := testenv.NewConfigWithView(t, input)
+			f.env.Config.Store(cfg)
+			require.Contains(t, c.runCommand("FDESCRIBE"), `"definition":"`+cfg.FindTable([]byte("copy")).View.Fingerprint+`"`)
+		}
+	})
+}
+
 // The GET is authorized at once, and read again after the SET has committed.
 func TestRepeatedReadKeepsItsDefinition(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture, c *client) {

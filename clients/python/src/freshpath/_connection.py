@@ -54,6 +54,8 @@ class Table:
     budget_ms: int | None = None
     """None from an earlier release."""
     max_stale_ms: int = 0
+    definition: str | None = None
+    """The fingerprint of a view. None for a base table, and from an earlier release."""
 
 
 @dataclass(frozen=True)
@@ -344,7 +346,12 @@ class Connection:
             raise redis.BusyLoadingError("the cache has not joined its cluster yet")
         tables = {
             name: Table(
-                name, table["path"], table["affected_paths"], table.get("budget_ms"), table.get("max_stale_ms", 0)
+                name,
+                table["path"],
+                table["affected_paths"],
+                table.get("budget_ms"),
+                table.get("max_stale_ms", 0),
+                table.get("definition"),
             )
             for name, table in reply["tables"].items()
         }

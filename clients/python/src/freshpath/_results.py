@@ -62,17 +62,21 @@ def add_freezes(labels: list[tuple[Any, ...]], freezes: tuple[Freeze, ...], earl
 
 
 def apply_current_limits(
-    description: Description, keys: list[str], values: list[Any], labels: list[tuple[Any, ...]]
+    earlier: Description, description: Description, keys: list[str], values: list[Any], labels: list[tuple[Any, ...]]
 ) -> tuple[list[Any], list[tuple[Any, ...]]]:
-    """Return the values and labels of a late reply under description, or refusals if that is late too."""
+    """Return the values and labels of a late reply under description, or refusals if that is late too.
+
+    A view is refused if it had another definition in earlier, which precedes the request.
+    """
     is_current, values, labels = (
         description.since_request.measure_seconds() <= LIMITS_LEASE_SECONDS,
         [*values],
         [*labels],
     )
     for i, (status, version, as_of, age_ms, ttl_ms, max_stale_ms) in enumerate(labels):
-        table = description.tables.get(keys[i].partition(":")[0])
-        if status != b"r" and (table is None or not is_current):
+        name = keys[i].partition(":")[0]
+        table = description.tables.get(name)
+        if status != b"r" and (table is None or not is_current or table.definition != earlier.tables[name].definition):
             values[i], labels[i] = UNCONFIRMED_REASON, (b"r", 0, 0, 0, 0, 0)
         elif table is not None and table.budget_ms is not None:
             ttl_ms, max_stale_ms = min(ttl_ms, table.budget_ms - age_ms), min(max_stale_ms, table.max_stale_ms)

@@ -87,7 +87,8 @@ class SessionBase:
         self._cover_moved_tables(description, max(as_ofs.values()))
         elapsed_ms = math.ceil(1000 * stopwatch.measure_seconds() / (1 - description.max_drift))
         if elapsed_ms > 1000 * LIMITS_LEASE_SECONDS:
-            values, labels = apply_current_limits(self._connection.get_last_description(), keys, values, labels)
+            current = self._connection.get_last_description()
+            values, labels = apply_current_limits(description, current, keys, values, labels)
             elapsed_ms = math.ceil(1000 * stopwatch.measure_seconds() / (1 - description.max_drift))
         return check_ages(keys, values, labels, elapsed_ms)
 
