@@ -9,5 +9,5 @@
 - **Cause:** both inspections give the same `Shape`, apart from `LeafColumn.Version`, which `findLeafCause` ignores without a rewrite. The record keeps its token and `Revision`.
 - **Fix:** the record keeps the versions of the row type, the schema and the unmapped columns, from cluster version 5. Its `Revision` rises if the first two differ, or if two columns were altered of which one is mapped. The row type changes with a rename, but not with a `GRANT` or most other DDL. One altered column cannot have lent its name, so a new default still outdates nothing.
 - **Cost:** such DDL outdates its table for about a heartbeat, and loads nothing.
-- **Open:** by reading, a `search_path` that is changed and changed back between two inspections has the same effect on a `from` without a schema.
+- **Related:** a `search_path` that is [changed and changed back](reverted-search-path-serves-other-rows.md).
 - **Test:** `TestRevertedRenameOutdatesItsTable`.

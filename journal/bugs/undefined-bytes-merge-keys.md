@@ -9,5 +9,5 @@
 - **Related:** in `EUC_JP`, the server converts both `0xa2e2` and `0xadf0` to `≒`. Two rows with those keys gave the same wrong aggregate, in one run.
 - **Fix:** from cluster version 5, the marker is followed by its byte, so keys stay distinct, and a single value with one is a failed row. The keys of stored rows change, so a table of an earlier release takes this at [its next load](finalize-unloads-windows-tables.md).
 - **Rejected:** failing the merged row. A delete of either row would remove the failure, and a view would then lack the other.
-- **Open:** the server itself merges some characters of multibyte encodings, such as `EUC_JP`, when it converts them to UTF-8.
+- **Related fix:** the server itself [merges some characters](multibyte-encoding-merges-keys.md) of multibyte encodings.
 - **Test:** `TestBytesWithoutCharacterKeepKeysDistinct`.

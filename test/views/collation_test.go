@@ -150,3 +150,27 @@ func TestCheckRefusesUnstatedOrderOfAnotherEncoding(t *testing.T) {
 		assert.Equal(t, isRefused, strings.Contains(catalog.FormatScript(findings), "the database's encoding"), top)
 	}
 }
+
+func TestCheckRefusesKeysThatTheEncodingMerges(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute("CREATE DATABASE japanese TEMPLATE template0 ENCODING 'EUC_JP' LOCALE 'C'")
+	server.Database = "japanese"
+	require.True(t, pgtest.Query[bool](server, `SELECT convert('\xa2e2', 'EUC_JP', 'UTF8') = convert('\xadf0', 'EUC_JP', 'UTF8')`))
+	const constraint = `CHECK (convert_from(convert_to("word", 'UTF8'), 'UTF8') = "word")`
+	server.Execute("CREATE TABLE words (word varchar(9) PRIMARY KEY CHECK (word <> ''), CONSTRAINT is_convertible " + constraint + ")")
+	server.Execute("CREATE TABLE notes (id int PRIMARY KEY, note text)")
+	d := loadDatabase(t, server, map[string]string{"word": formatMapping("words", "word:<word>"), "note": formatMapping("notes", "note:<id>")})
+	formatScript := func(table string) string {
+		cfg, err := config.Parse("test.yaml", d.formatConfig([]string{table}, nil))
+		require.NoError(t, err)
+		findings, err := postgres.Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
+		require.NoError(t, err)
+		return catalog.FormatScript(findings)
+	}
+	require.NotContains(t, formatScript("word"), "two codes")
+	server.Execute("ALTER TABLE words DROP CONSTRAINT is_convertible")
+	require.Contains(t, formatScript("word"), constraint)
+	require.NotContains(t, formatScript("note"), "two codes")
+	require.Contains(t, loadDatabase(t, server, d.mappings).rows, "word", "a connector still serves the table")
+}

@@ -124,6 +124,24 @@ func TestRevertedRenameOutdatesItsTable(t *testing.T) {
 	require.Zero(t, c.countReloads())
 }
 
+func TestRevertedSearchPathOutdatesAnAmbiguousName(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable+"; CREATE SCHEMA other; CREATE TABLE other.prices (LIKE prices)"+
+		formatMessageHook("PERFORM pg_advisory_xact_lock_shared(1)"), plainMapping)
+	f.placement.Nodes = f.placement.Nodes[:1]
+	c := f.startConnector("a").waitUntilFresh()
+	holder, start := f.connect("SELECT"), c.GetPosition()
+	f.execute(holder, "SELECT pg_advisory_lock(1)")
+	f.waitUntilBlocking(holder)
+	f.server.Execute("ALTER DATABASE postgres SET search_path = other")
+	cents := pgtest.Query[string](f.server, "UPDATE public.prices SET cents = cents + 1 RETURNING cents::text")
+	f.server.Execute("ALTER DATABASE postgres SET search_path = public")
+	f.execute(holder, "SELECT pg_advisory_unlock(1)")
+	c.requireRows("price:1", cents)
+	require.NotEmpty(t, c.listCausesByValue(start)[cents])
+	require.Zero(t, c.countReloads())
+}
+
 // No catalog.Version covers the row type, so only the restarted connector has inspected its new version.
 func TestConnectorsAgreeAfterGrantOnRowType(t *testing.T) {
 	t.Parallel()

@@ -43,7 +43,7 @@ type TableDetails struct {
 
 // NameVersions reveals a rename that was undone.
 type NameVersions struct {
-	// Table covers the table's schema and its row type, which little other DDL changes.
+	// Table covers the table's schema and its row type, which little other DDL changes, and pathVersionSQL.
 	Table string
 	// OtherColumns covers the columns that are not mapped, and the dropped ones.
 	OtherColumns uint64

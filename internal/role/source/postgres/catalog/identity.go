@@ -41,6 +41,18 @@ func (t *tableCheck) checkKey() bool {
 	return false
 }
 
+// checkKeyEncoding leaves the shape valid, so that a cluster that has the mapping still serves it. The finding has no
+// SQL, because the constraint can fail statements of the application.
+func (t *tableCheck) checkKeyEncoding() {
+	for _, name := range t.mapping.KeyColumns {
+		if t.root.findAttribute(name).CanMerge && t.mapping.GetName() != SystemTable {
+			t.refuseTable("the database's encoding has two codes for some characters, so two values of key column %q of table %s "+
+				"could share a key; use a UTF8 database, or add CHECK (convert_from(convert_to(%[3]s, 'UTF8'), 'UTF8') = %[3]s) "+
+				"if the application allows it", name, t.root.Name, QuoteName(name))
+		}
+	}
+}
+
 // checkPartitionKey leaves the shape valid. It only warns if a partition shows that the operator sets the identity.
 func (t *tableCheck) checkPartitionKey() {
 	if columns := t.findKeyIndex(t.root).Columns; t.shape.IsPartitioned && !containsAll(columns, t.mapping.KeyColumns) {

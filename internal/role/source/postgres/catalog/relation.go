@@ -37,10 +37,16 @@ const OtherPublishedTableSQL = `SELECT NOT bool_or(id = ANY ($3::oid[])) AND boo
 	FROM (SELECT $1::oid UNION SELECT relid::oid FROM pg_partition_ancestors($1::oid)) AS ancestors (id)
 	LEFT JOIN pg_publication p ON pubname = $2`
 
+// mergingEncodingsSQL lists the server encodings that convert different text to the same UTF-8.
+const mergingEncodingsSQL = `'EUC_JP', 'EUC_JIS_2004', 'EUC_TW'`
+
 // attributesSQL selects the columns of the table m, and their types if it is the mapped table c. PostgreSQL 18 sets
 // attnotnull for a constraint that is NOT VALID too.
 const attributesSQL = `SELECT json_agg(json_build_object('name', attname, 'number', attnum, 'version', a.xmin, 'generated', attgenerated,
 	'collation', CASE WHEN m.oid = c.oid THEN (` + collationSQL + `) END,
+	'canMerge', CASE WHEN m.oid = c.oid AND attcollation <> 0 AND getdatabaseencoding() IN (` + mergingEncodingsSQL + `) THEN NOT EXISTS (
+		SELECT FROM pg_constraint WHERE conrelid = m.oid AND contype = 'c' AND convalidated AND conkey = ARRAY[attnum]
+		AND conbin::text LIKE format('%%:funcid %s %%:funcid %s %%', 'convert_from'::regproc::oid, 'convert_to'::regproc::oid)) END,
 	'isNotNull', attnotnull AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = m.oid AND contype = 'n' AND NOT convalidated AND conkey = ARRAY[attnum]),
 	'types', CASE WHEN m.oid = c.oid THEN (` + typesSQL + `) END) ORDER BY attnum) FROM pg_attribute a WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped`
 
@@ -93,10 +99,16 @@ const schemasSQL = `SELECT pg_catalog.set_config('freshpath.schemas', pg_catalog
 
 var errSearchPathChanged = errors.New("the search_path of the role or the database has changed")
 
+// pathVersionSQL changes with the stored search paths, if another path can resolve the name parts to another table than c.
+// It covers every role, because the connectors can have different ones.
+const pathVersionSQL = `SELECT ' ' || sum(hashtextextended(s.xmin::text, 0)) FROM pg_db_role_setting s
+	WHERE cardinality(parts) = 1 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+	AND EXISTS (SELECT FROM pg_class other WHERE other.relname = c.relname AND other.oid <> c.oid AND other.relpersistence <> 't')`
+
 // relationsSQL takes the names of the tables and of the publication. It resolves a name itself, because
 // to_regclass fails on a schema that the role may not use.
 var relationsSQL = `SELECT parts[cardinality(parts)]::name::text, (SELECT json_build_object('schema', quote_ident(nspname), 'isPartition', relispartition,
-		'nameVersion', concat(n.xmin, ' ', (SELECT xmin FROM pg_type WHERE oid = reltype)),
+		'nameVersion', concat(n.xmin, ' ', (SELECT xmin FROM pg_type WHERE oid = reltype), (` + pathVersionSQL + `)),
 		'isSchemaUsable', has_schema_privilege(n.oid, 'USAGE'), 'isReadable', has_table_privilege(c.oid, 'SELECT'), 'hasRowSecurity', row_security_active(c.oid),
 		'reader', ` + formatReaderSQL(missingPrivilegesSQL) + `, 'members', (` + membersSQL + `))
 		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -137,7 +149,9 @@ type attribute struct {
 	Name, Version, Generated string
 	Number                   int
 	IsNotNull                bool
-	Collation                collation
+	// CanMerge says that two values can have the same UTF-8, which no constraint prevents.
+	CanMerge  bool
+	Collation collation
 	// Types starts with the declared type, and each further one is the content of the previous one.
 	Types []dataType
 }

@@ -58,6 +58,7 @@ func (c *Catalog) checkTable(mapping *config.PostgresTable, r *relation) (*Shape
 	if len(refusals) == 0 {
 		t.checkUpgrade()
 		t.checkPartitionKey()
+		t.checkKeyEncoding()
 		t.checkAccess(t.shape.Columns)
 	}
 	for _, finding := range t.findings {
