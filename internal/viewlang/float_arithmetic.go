@@ -11,13 +11,12 @@ import (
 
 const doubleName = "double precision"
 
-// floatUse says what SQL's counterpart of a function does with a float.
+// floatUse says what SQL's counterpart of a function does with a float. Zero needs no check.
 type floatUse uint8
 
 const (
-	floatUseNone floatUse = iota
 	// floatUseExact returns a float of the same type, which has the decimal text of the view's result.
-	floatUseExact
+	floatUseExact floatUse = iota + 1
 	// floatUseRounded computes with the binary value.
 	floatUseRounded
 )
