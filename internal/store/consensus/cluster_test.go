@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -61,6 +62,8 @@ type testMember struct {
 	minSyncDelay, syncDelay atomic.Int64
 	diskError               atomic.Pointer[error]
 	process                 atomic.Pointer[testProcess]
+	// logSyncCount counts the syncs of the raft log's records.
+	logSyncCount atomic.Int64
 }
 
 type testProcess struct {
@@ -94,6 +97,9 @@ func runCluster(t *testing.T, memberCount, nodeCount int, test func(c *testClust
 }
 
 func (m *testMember) injectDiskFault(operation errorfs.Op) error {
+	if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, "segment") {
+		m.logSyncCount.Add(1)
+	}
 	if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
 		time.Sleep(time.Duration(m.minSyncDelay.Load()) + rand.N(time.Duration(m.syncDelay.Load())+1))
 	}

@@ -95,6 +95,7 @@ func (n *Node) processReady() {
 			case raftpb.MsgStorageAppend:
 				if len(message.Entries) > 0 {
 					n.appendTimes.recordAppend(message.Entries, n.env.Clock.Now())
+					n.updateDeferral(message.Entries)
 				}
 				n.queueAppend(message)
 			case raftpb.MsgStorageApply:
@@ -127,6 +128,8 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 		return
 	}
 	switch message.GetType() {
+	case raftpb.MsgApp:
+		n.attachDeferralMark(message)
 	case raftpb.MsgPreVoteResp:
 		n.attachCommitHint(message)
 	case raftpb.MsgVoteResp:
@@ -177,10 +180,12 @@ func (n *Node) receiveMessage(id, incarnation uint64, message *raftpb.Message) {
 	case raftpb.MsgAppResp:
 		n.detectForgottenEntries(message)
 	}
+	n.observeDeferralMessage(message)
 	commitIndex := n.raft.BasicStatus().GetCommit()
 	n.stepRaft(message)
 	if message.GetType() == raftpb.MsgAppResp && n.OnCommit != nil && n.raft.BasicStatus().GetCommit() > commitIndex {
 		n.leadership.expectsProposal = n.OnCommit()
+		n.writes.deferral.awaitsProposal = n.leadership.expectsProposal
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:

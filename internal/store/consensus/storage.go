@@ -20,9 +20,10 @@ const commitRecordTicks = 40
 // writeQueue hands the log's changes to the writer goroutine. Those that arrive during one fsync
 // share the next.
 type writeQueue struct {
-	writer  *raftlog.Writer
-	batches chan *writeBatch
-	pending writeBatch
+	writer   *raftlog.Writer
+	batches  chan *writeBatch
+	pending  writeBatch
+	deferral syncDeferral
 	// isBusy says that the writer has had a batch since startTick.
 	isBusy    bool
 	startTick int
@@ -203,11 +204,11 @@ func (n *Node) tickCommitRecord() {
 // submitWrite starts the pending batch if the writer is idle. It reports whether it stepped raft.
 func (n *Node) submitWrite() bool {
 	queue := &n.writes
-	if queue.isBusy || !queue.pending.needsSync && len(queue.pending.messages)+len(queue.pending.callbacks) == 0 {
+	if queue.isBusy || !queue.pending.needsSync && len(queue.pending.messages)+len(queue.pending.callbacks) == 0 || n.isSyncDeferred() {
 		return false
 	}
 	batch := queue.pending
-	queue.pending = writeBatch{}
+	queue.pending, queue.deferral.index = writeBatch{}, 0
 	if !batch.needsSync {
 		n.releaseBatch(&batch)
 		return true
@@ -252,8 +253,10 @@ func (n *Node) runWriter() {
 				n.stop(err)
 				return
 			}
-			n.metrics.syncSeconds.Observe(time.Since(start).Seconds())
+			duration := time.Since(start)
+			n.metrics.syncSeconds.Observe(duration.Seconds())
 			n.postEvent(func() {
+				n.writes.deferral.recordSync(duration)
 				n.writes.isBusy = false
 				if batch.isTrusted {
 					n.recovery.RecordEvidence()

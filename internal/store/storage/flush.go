@@ -74,6 +74,11 @@ func (g *generation) startFlush(frozen *memtable) error {
 		<-g.flushSemaphore
 		return g.failure.getCause()
 	}
+	// A crash of the process would otherwise leave a gap in the log, below the position of the tables.
+	if err := g.log.flush(); err != nil {
+		<-g.flushSemaphore
+		return fmt.Errorf("append to the change log: %w", err)
+	}
 	next := frozen.newSuccessor()
 	g.publishState(next, frozen)
 	g.runInBackground(func() error {

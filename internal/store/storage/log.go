@@ -26,8 +26,8 @@ const (
 	// record. These bound how far the position of an idle store falls back in a crash.
 	maxUnwrittenCount    = 256
 	maxUnwrittenDuration = 50 * time.Millisecond
-	// maxWriteBytes bounds the changes in one write, and so the buffer.
-	maxWriteBytes = 1 << 20
+	// maxWriteBytes bounds one write, and so the buffer.
+	maxWriteBytes = 256 << 10
 )
 
 // logFile holds the records from its own from to the next file's. Any bytes after those are the
@@ -46,6 +46,8 @@ type changeLog struct {
 	fileSystem     vfs.FS
 	directory      string
 	retentionBytes int64
+	// writeInterval is Options.LogWriteInterval.
+	writeInterval time.Duration
 
 	// syncMutex serializes sync, and is locked before mutex.
 	syncMutex      sync.Mutex
@@ -57,11 +59,12 @@ type changeLog struct {
 	output vfs.File
 	// completedOutputs stay open until their sync, because Linux can forget the write-back error of a closed file.
 	completedOutputs []vfs.File
-	buffer           []byte
+	// buffer holds the end of the last file's records, which output has not received since flushedAt.
+	buffer []byte
 	// The records end at writtenPosition. No change lies between it and position.
 	writtenPosition, position freshness.CommitIndex
 	unwrittenCount            int
-	writtenAt                 time.Time
+	writtenAt, flushedAt      time.Time
 	// writeErr is that of a failed record, which no other may follow or replace.
 	writeErr error
 }
@@ -78,14 +81,34 @@ func (l *changeLog) append(segment change.Segment) (isFileComplete bool, err err
 	if err := l.writeRecord(segment.Changes); err != nil {
 		return false, err
 	}
-	if l.files[len(l.files)-1].byteCount < min(maxLogFileBytes, l.retentionBytes/minLogFileCount) {
-		return false, nil
+	isFileComplete = l.files[len(l.files)-1].byteCount >= min(maxLogFileBytes, l.retentionBytes/minLogFileCount)
+	if isFileComplete || l.writtenAt.Sub(l.flushedAt) >= l.writeInterval {
+		if err := l.flushBuffer(); err != nil {
+			return false, err
+		}
 	}
-	l.completedOutputs, l.output = append(l.completedOutputs, l.output), nil
-	return true, nil
+	if isFileComplete {
+		l.completedOutputs, l.output = append(l.completedOutputs, l.output), nil
+	}
+	return isFileComplete, nil
 }
 
-// writeRecord writes the record from writtenPosition through position.
+// flush passes the buffered records to the file system.
+func (l *changeLog) flush() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.flushBuffer()
+}
+
+func (l *changeLog) flushBuffer() error {
+	if l.writeErr == nil && len(l.buffer) > 0 {
+		_, l.writeErr = l.output.Write(l.buffer)
+		l.buffer, l.flushedAt = l.buffer[:0], time.Now()
+	}
+	return l.writeErr
+}
+
+// writeRecord adds the record from writtenPosition through position. Its end stays in the buffer.
 func (l *changeLog) writeRecord(changes change.Batch) (err error) {
 	if l.writeErr != nil {
 		return l.writeErr
@@ -99,15 +122,17 @@ func (l *changeLog) writeRecord(changes change.Batch) (err error) {
 		}
 		l.output, l.files = output, append(l.files, &logFile{path: path, from: l.writtenPosition})
 	}
-	l.buffer = appendRecordHeader(l.buffer[:0], change.Segment{From: l.writtenPosition, Through: l.position, Changes: changes})
+	l.buffer = appendRecordHeader(l.buffer, change.Segment{From: l.writtenPosition, Through: l.position, Changes: changes})
 	// vfs.File.Write may modify its argument, so the changes are copied.
-	for remaining := changes; len(l.buffer)+len(remaining) > 0; l.buffer = l.buffer[:0] {
-		count := min(len(remaining), maxWriteBytes)
+	remaining := changes
+	for len(l.buffer)+len(remaining) > maxWriteBytes {
+		count := max(0, maxWriteBytes-len(l.buffer))
 		l.buffer, remaining = append(l.buffer, remaining[:count]...), remaining[count:]
-		if _, err := l.output.Write(l.buffer); err != nil {
+		if err := l.flushBuffer(); err != nil {
 			return err
 		}
 	}
+	l.buffer = append(l.buffer, remaining...)
 	file := l.files[len(l.files)-1]
 	file.byteCount += int64(recordHeaderBytes + len(changes))
 	file.isSynced = false
@@ -129,7 +154,7 @@ func (l *changeLog) close() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	outputs := append(l.completedOutputs, l.output)
-	l.completedOutputs, l.output = nil, nil
+	l.completedOutputs, l.output, l.buffer = nil, nil, nil
 	return closeFiles(outputs)
 }
 
@@ -167,6 +192,9 @@ func (l *changeLog) takeUnsyncedFiles() (paths []string, completedOutputs []vfs.
 		if err := l.writeRecord(nil); err != nil {
 			return nil, nil, 0, err
 		}
+	}
+	if err := l.flushBuffer(); err != nil {
+		return nil, nil, 0, err
 	}
 	for _, file := range l.files {
 		if !file.isSynced {

@@ -45,6 +45,9 @@ type Options struct {
 	TailBytes int64
 	// LogRetentionBytes is how much of the change log is kept on disk.
 	LogRetentionBytes int64
+	// LogWriteInterval is the least time between two small writes of the change log. Unless it is zero, a crash of the
+	// process can lose the segments since the last Sync, as a power loss does.
+	LogWriteInterval time.Duration
 }
 
 func (o Options) fillDefaults() Options {
