@@ -26,7 +26,7 @@ const (
 	// record. These bound how far the position of an idle store falls back in a crash.
 	maxUnwrittenCount    = 256
 	maxUnwrittenDuration = 50 * time.Millisecond
-	// maxWriteBytes bounds one write, and so the buffer.
+	// maxWriteBytes bounds the changes in one write, and so the buffer.
 	maxWriteBytes = 256 << 10
 )
 
@@ -59,7 +59,7 @@ type changeLog struct {
 	output vfs.File
 	// completedOutputs stay open until their sync, because Linux can forget the write-back error of a closed file.
 	completedOutputs []vfs.File
-	// buffer holds the end of the last file's records, which output has not received since flushedAt.
+	// buffer holds the last records, which output has not received since flushedAt.
 	buffer []byte
 	// The records end at writtenPosition. No change lies between it and position.
 	writtenPosition, position freshness.CommitIndex
@@ -108,7 +108,7 @@ func (l *changeLog) flushBuffer() error {
 	return l.writeErr
 }
 
-// writeRecord adds the record from writtenPosition through position. Its end stays in the buffer.
+// writeRecord adds the record from writtenPosition through position. A small one stays in the buffer.
 func (l *changeLog) writeRecord(changes change.Batch) (err error) {
 	if l.writeErr != nil {
 		return l.writeErr
@@ -122,17 +122,21 @@ func (l *changeLog) writeRecord(changes change.Batch) (err error) {
 		}
 		l.output, l.files = output, append(l.files, &logFile{path: path, from: l.writtenPosition})
 	}
-	l.buffer = appendRecordHeader(l.buffer, change.Segment{From: l.writtenPosition, Through: l.position, Changes: changes})
-	// vfs.File.Write may modify its argument, so the changes are copied.
-	remaining := changes
-	for len(l.buffer)+len(remaining) > maxWriteBytes {
-		count := max(0, maxWriteBytes-len(l.buffer))
-		l.buffer, remaining = append(l.buffer, remaining[:count]...), remaining[count:]
+	// No record stays in the buffer in part. After a crash, a full disk would have no space to repeat a large one.
+	if len(l.buffer)+len(changes) > maxWriteBytes {
 		if err := l.flushBuffer(); err != nil {
 			return err
 		}
 	}
-	l.buffer = append(l.buffer, remaining...)
+	l.buffer = appendRecordHeader(l.buffer, change.Segment{From: l.writtenPosition, Through: l.position, Changes: changes})
+	// vfs.File.Write may modify its argument, so the changes are copied.
+	for chunk := range slices.Chunk(changes, maxWriteBytes) {
+		if l.buffer = append(l.buffer, chunk...); len(changes) > maxWriteBytes {
+			if err := l.flushBuffer(); err != nil {
+				return err
+			}
+		}
+	}
 	file := l.files[len(l.files)-1]
 	file.byteCount += int64(recordHeaderBytes + len(changes))
 	file.isSynced = false
