@@ -70,3 +70,16 @@ func TestNextEntryCarriesTheCommitIndex(t *testing.T) {
 		})
 	}
 }
+
+func TestReadIndexesReplaceHeartbeatsAndCarryHistoryQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 10 * time.Second
+		c := startCluster(t, 30*time.Millisecond, 60*time.Millisecond, 80*time.Millisecond)
+		leader := c.members[c.waitForLeader()]
+		time.Sleep(3 * time.Second)
+		countBefore := leader.writeCount.Load()
+		time.Sleep(duration)
+		// Each follower gets one heartbeat and one read index in each 100 ms.
+		require.Less(t, float64(leader.writeCount.Load()-countBefore)/duration.Seconds(), 45.0)
+	})
+}

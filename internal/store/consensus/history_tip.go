@@ -165,6 +165,15 @@ func (n *Node) broadcastHistoryQuery() {
 	}
 }
 
+// shareHistoryQuery precedes the messages of a read index, whose packets then carry the periodic queries and their answers.
+func (n *Node) shareHistoryQuery() {
+	const earlyTicks, lateTicks = 1, 2
+	if n.tickCount+earlyTicks+lateTicks >= n.historyQueryTick {
+		n.historyQueryTick = n.tickCount + historyTipTicks + lateTicks
+		n.broadcastHistoryQuery()
+	}
+}
+
 // getLastEntry returns the last committed entry that a leader of term must hold. The term of Applied can be too
 // low, which is harmless only where the member would follow that leader.
 func (t *historyTip) getLastEntry(term uint64) raftlog.Position {

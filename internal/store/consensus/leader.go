@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -56,6 +57,9 @@ type followerState struct {
 	// appendTick is when the last append was sent.
 	appendTick int
 	sentCommit uint64
+	// readContext is that of the last heartbeat for a new read index, which replaces the others before heartbeatTick.
+	readContext   []byte
+	heartbeatTick int
 	// The last entries were sent after entriesIndex, and are not repeated before repeatTick, or while awaitsResponse.
 	entriesIndex   uint64
 	repeatTick     int
@@ -117,6 +121,16 @@ func (n *Node) admitAppend(message *raftpb.Message) bool {
 	}
 	follower.appendTick, follower.sentCommit = n.tickCount, message.GetCommit()
 	n.stripRepeatedProbe(message, follower)
+	return true
+}
+
+// admitHeartbeat withholds a periodic heartbeat while read indexes cause one in each period.
+func (n *Node) admitHeartbeat(message *raftpb.Message) bool {
+	follower := n.getFollower(message.GetTo())
+	if len(message.GetContext()) == 0 || bytes.Equal(message.GetContext(), follower.readContext) {
+		return n.tickCount >= follower.heartbeatTick
+	}
+	follower.readContext, follower.heartbeatTick = message.GetContext(), n.tickCount+heartbeatTicks+1
 	return true
 }
 

@@ -72,7 +72,8 @@ func (n *Node) handleTick() {
 	n.tickDelaySampler()
 	n.tickBranchCheck()
 	n.tickPendingRestart()
-	if n.tickCount%historyTipTicks == 0 {
+	if n.tickCount >= n.historyQueryTick {
+		n.historyQueryTick = n.tickCount + historyTipTicks
 		n.broadcastHistoryQuery()
 	}
 	n.expireReads()
@@ -121,7 +122,8 @@ func (n *Node) processReady() {
 func (n *Node) stepRaft(message *raftpb.Message) { _ = n.raft.Step(message) }
 
 func (n *Node) sendMessage(message *raftpb.Message) {
-	if message.GetType() == raftpb.MsgApp && !n.admitAppend(message) {
+	if message.GetType() == raftpb.MsgApp && !n.admitAppend(message) ||
+		message.GetType() == raftpb.MsgHeartbeat && !n.admitHeartbeat(message) {
 		return
 	}
 	if n.restrictOutgoing(message); message.GetType() == raftpb.MsgAppResp && n.isRepeatedAcknowledgement(message) {

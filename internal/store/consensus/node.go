@@ -24,7 +24,7 @@ import (
 
 const (
 	tickInterval = 25 * time.Millisecond
-	// A leader sends heartbeats every 100 ms, and with each read index. It steps down after one to two seconds
+	// A leader sends heartbeats with each read index, or else every 100 ms. It steps down after one to two seconds
 	// without a quorum.
 	heartbeatTicks   = 4
 	checkQuorumTicks = 40
@@ -120,6 +120,8 @@ type Node struct {
 	startCommitIndex uint64
 	// comparisons has an entry for each raft ID that has sent a message.
 	comparisons map[uint64]*comparison
+	// historyQueryTick is when the next queries are due, unless shareHistoryQuery sends them earlier.
+	historyQueryTick int
 	// hasVerifiedTail says that this process has led, or that a leader has compared its logTail.
 	hasVerifiedTail bool
 	// observations has an entry for each cluster ID.

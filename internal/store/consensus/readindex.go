@@ -56,6 +56,7 @@ func (n *Node) startRead(results chan<- readResult) {
 		results <- readResult{err: err}
 		return
 	}
+	n.shareHistoryQuery()
 	n.reads.lastSequence++
 	n.reads.pending[n.reads.lastSequence] = pendingRead{deadlineTick: n.tickCount + readTimeoutTicks, result: results}
 	// The incarnation keeps a late answer to an earlier process from confirming this read.
