@@ -42,6 +42,8 @@ type Dataset struct {
 	windowOrder *windowOrder
 	policy      partitionPolicy
 	isClosed    bool
+	// lastStoredCount is the Store's storedCount after the last StoreEntry of this Dataset.
+	lastStoredCount uint64
 }
 
 // NewDataset returns an empty Dataset at position zero.

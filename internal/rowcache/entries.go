@@ -5,6 +5,10 @@ import (
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
+// A miss is costly if other datasets have had minCostlyGap since the last of its own. Its key then pays for a whole call
+// to an upstream, which the misses of a busier dataset share.
+const minCostlyGap = 4
+
 // The methods of this file require the Store's lock. A hash is that of entrytable.ComputeHash.
 
 // GetPosition returns the index through which every change is applied. The Tracker can be behind it.
@@ -46,7 +50,9 @@ func (d *Dataset) PatchEntry(hash uint64, key []byte, knownIndex freshness.Commi
 
 // StoreEntry stores an entry that is valid through the position, unless the key has a later one.
 func (d *Dataset) StoreEntry(hash uint64, key []byte, entry entrytable.Entry) (wasResident bool) {
-	entry.Generation = d.generation.Load()
+	entry.Generation, entry.IsCostly = d.generation.Load(), d.store.storedCount-d.lastStoredCount >= minCostlyGap
+	d.store.storedCount++
+	d.lastStoredCount = d.store.storedCount
 	var resident entrytable.Entry
 	wasResident = d.store.Table.Peek(hash, key, &resident)
 	if !wasResident || resident.Generation != entry.Generation || resident.GetKnownIndex() <= entry.GetKnownIndex() {

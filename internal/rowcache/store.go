@@ -23,7 +23,9 @@ type Store struct {
 	// maxBytes bounds the sum of Table and partitionBytes.
 	maxBytes  int
 	missCount uint64
-	allocator partition.Allocator
+	// storedCount counts the calls of Dataset.StoreEntry.
+	storedCount uint64
+	allocator   partition.Allocator
 	// These change under the lock.
 	partitionBytes, partitionCount, droppedPartitionCount atomic.Int64
 }

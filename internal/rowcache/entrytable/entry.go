@@ -20,6 +20,8 @@ type Entry struct {
 	// Generation identifies the unbroken stream that keeps the entry up to date.
 	Generation uint32
 	Found      bool
+	// IsCostly says that a miss of the key costs costlyWeight times as much as another. Only Put reads it.
+	IsCostly bool
 }
 
 // GetKnownIndex returns the highest index at which e is known to be valid without any stream.
@@ -43,6 +45,8 @@ const (
 	flagRemoved
 	// flagMainQueue marks a record in a page of the main queue.
 	flagMainQueue
+	// flagCostly marks a record of Entry.IsCostly.
+	flagCostly
 
 	keyLengthShift   = iota
 	valueLengthShift = keyLengthShift + 16
@@ -52,6 +56,14 @@ const (
 func (l layout) getKeyLength() int   { return int(uint16(l >> keyLengthShift)) }
 func (l layout) getValueLength() int { return int(l>>valueLengthShift) & (maxPageBytes - 1) }
 func (l layout) getRecordBytes() int { return int(l >> recordBytesShift) }
+
+// getWeightedBytes returns the size of the record for each unit of the cost of its miss.
+func (l layout) getWeightedBytes() int {
+	if l&flagCostly != 0 {
+		return l.getRecordBytes() / costlyWeight
+	}
+	return l.getRecordBytes()
+}
 
 const (
 	headerBytes     = int(unsafe.Offsetof(header{}.generation)) + 4
@@ -97,10 +109,10 @@ func (t *Table) decodeRecord(offset int, key []byte, entry *Entry) bool {
 	return string(record[:len(key)]) == string(key)
 }
 
-// encodeRecord overwrites a record whose size and flagMainQueue are already set.
+// encodeRecord overwrites a record whose size, flagMainQueue and flagCostly are already set.
 func (t *Table) encodeRecord(offset int, key []byte, entry *Entry) {
 	h := t.getHeader(offset)
-	flags, recordBytes := h.layout&flagMainQueue, h.layout.getRecordBytes()
+	flags, recordBytes := h.layout&(flagMainQueue|flagCostly), h.layout.getRecordBytes()
 	body := t.records[offset+headerBytes : offset+recordBytes]
 	body = body[copy(body, key):]
 	body = body[copy(body, entry.Value):]

@@ -14,6 +14,8 @@ const (
 	transientQueueDivisor = 64
 	// maxRelativeSize bounds the weighting by size, because the cost of a larger miss grows with its bytes.
 	maxRelativeSize = 64
+	// Records with flagCostly count as 1/costlyWeight of their size, and take at most 1/costlyDivisor of the limit.
+	costlyWeight, costlyDivisor = 16, 4
 	// sparePageCount pages stay free for the records that survive the eviction of a page.
 	sparePageCount = 1
 	// maxEvictedPages bounds the work of one Put. If that frees nothing, the entry is not stored.
@@ -52,9 +54,16 @@ func (t *Table) sampleAccess(recordBytes int) bool {
 	return recordBytes <= meanBytes || rand.IntN(min(recordBytes, maxRelativeSize*meanBytes)) < meanBytes
 }
 
+// sampleSurvival is the counterpart of sampleAccess for a record of 1/n of half the mean size. It selects all but one
+// in n of the evictions that find the record unread.
+func (t *Table) sampleSurvival(weightedBytes int) bool {
+	halfMeanBytes := int(t.meanRecordBytes.Load()) / 2
+	return weightedBytes < halfMeanBytes && rand.IntN(min(halfMeanBytes, maxRelativeSize*weightedBytes)) >= weightedBytes
+}
+
 // selectQueue returns the queue of a key that is not in the main queue.
-func (t *Table) selectQueue(hash uint64, recordBytes int) *pageQueue {
-	if !t.sampleAccess(recordBytes) {
+func (t *Table) selectQueue(hash uint64, weightedBytes int) *pageQueue {
+	if !t.sampleAccess(weightedBytes) {
 		return &t.transient
 	}
 	if ghost, fingerprint := t.index.Load().getGhost(hash); t.hasEvicted && *ghost == fingerprint {
@@ -178,7 +187,13 @@ func (t *Table) evictRecord(hash uint64, offset int, isInSmallQueue bool) {
 	current, tag := t.index.Load(), t.computeTag(hash)
 	position := current.findRecordSlot(tag, offset)
 	slot := current.slots[position].Load()
-	if slot&frequencyMask == 0 || t.IsObsolete != nil && t.IsObsolete(t.getKey(offset)) {
+	isKept := slot&frequencyMask != 0
+	if isKept {
+		slot -= frequencyUnit
+	} else {
+		isKept = t.sampleSurvival(t.getHeader(offset).layout.getWeightedBytes())
+	}
+	if !isKept || t.IsObsolete != nil && t.IsObsolete(t.getKey(offset)) {
 		if isInSmallQueue {
 			ghost, fingerprint := current.getGhost(hash)
 			*ghost = fingerprint
@@ -192,7 +207,7 @@ func (t *Table) evictRecord(hash uint64, offset int, isInSmallQueue bool) {
 	copy(t.records[newOffset:], t.records[offset:offset+recordBytes])
 	t.getHeader(newOffset).layout |= flagMainQueue
 	t.beginWrite(tag)
-	current.slots[position].Store(replaceOffset(slot-frequencyUnit, newOffset))
+	current.slots[position].Store(replaceOffset(slot, newOffset))
 	t.endWrite(tag)
 }
 

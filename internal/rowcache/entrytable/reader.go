@@ -44,7 +44,7 @@ func (t *Table) GetAt(cursor uint64, key []byte, entry *Entry, copyValue func([]
 		if sequence.Load() != before {
 			continue
 		}
-		if slot&frequencyMask != frequencyMask && t.sampleAccess(t.getHeader(getOffset(slot)).layout.getRecordBytes()) {
+		if slot&frequencyMask != frequencyMask && t.sampleAccess(t.getHeader(getOffset(slot)).layout.getWeightedBytes()) {
 			current.slots[position].CompareAndSwap(slot, slot+frequencyUnit)
 		}
 		runtime.KeepAlive(current)

@@ -54,6 +54,8 @@ type Table struct {
 	capacityBytes, maxBytes int
 	// hasShrunk says that SetLimit has lowered maxBytes.
 	hasShrunk bool
+	// costlyBytes is the size of the records with flagCostly.
+	costlyBytes int
 	pageAllocator
 	entryCount, residentBytes, evictionCount atomic.Int64
 }
@@ -133,7 +135,7 @@ func (t *Table) Put(hash uint64, key []byte, entry *Entry) bool {
 		return false
 	}
 	tag, recordBytes := t.computeTag(hash), computeRecordBytes(key, entry)
-	var isInMainQueue bool
+	isInMainQueue, isCostly := false, entry.IsCostly
 	var frequency uint64
 	var previous Entry
 	if position, slot := t.findEntry(t.index.Load(), tag, key, &previous); slot != 0 {
@@ -142,11 +144,15 @@ func (t *Table) Put(hash uint64, key []byte, entry *Entry) bool {
 			return true
 		}
 		frequency, isInMainQueue = slot&frequencyMask, h.layout&flagMainQueue != 0
+		isCostly = isCostly || h.layout&flagCostly != 0
 		t.removeEntry(position, slot)
 	}
-	queue := &t.main
+	queue, added := &t.main, layout(recordBytes)<<recordBytesShift
+	if isCostly && t.costlyBytes+recordBytes <= t.maxBytes/costlyDivisor {
+		added |= flagCostly
+	}
 	if !isInMainQueue {
-		queue = t.selectQueue(hash, recordBytes)
+		queue = t.selectQueue(hash, added.getWeightedBytes())
 	}
 	if recordBytes > t.pageBytes || len(key) > math.MaxUint16 || !t.reserveSlot() || !t.reserveBytes(queue, recordBytes) {
 		return false
@@ -157,6 +163,9 @@ func (t *Table) Put(hash uint64, key []byte, entry *Entry) bool {
 		return false
 	}
 	offset := t.appendRecord(queue, recordBytes)
+	if t.getHeader(offset).layout |= added; added&flagCostly != 0 {
+		t.costlyBytes += recordBytes
+	}
 	t.encodeRecord(offset, key, entry)
 	current.slots[position].Store(replaceOffset(tag<<tagShift|frequency, offset))
 	t.entryCount.Add(1)
@@ -176,8 +185,11 @@ func (t *Table) rewriteRecord(slot uint64, key []byte, entry *Entry) (isRewritte
 func (t *Table) removeEntry(position int, slot uint64) {
 	t.beginWrite(slot >> tagShift)
 	t.index.Load().removeSlot(position)
-	t.getHeader(getOffset(slot)).layout |= flagRemoved
-	t.endWrite(slot >> tagShift)
+	h := t.getHeader(getOffset(slot))
+	h.layout |= flagRemoved
+	if t.endWrite(slot >> tagShift); h.layout&flagCostly != 0 {
+		t.costlyBytes -= h.layout.getRecordBytes()
+	}
 	t.entryCount.Add(-1)
 }
 
