@@ -1,7 +1,10 @@
 package rowcache
 
 import (
+	"encoding/binary"
+
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
@@ -16,6 +19,9 @@ const slotStride = 8
 
 // Locator looks keys up without a lock, in complete partitions and among the entries. It is reusable.
 type Locator struct {
+	// SkippedTables have no entries and no partitions. GetEntry must not be called for their keys.
+	SkippedTables []keyspace.TablePrefix
+
 	table *entrytable.Table
 	keys  [MaxLocatedCount]locatedKey
 	runs  [MaxLocatedCount]keyRun
@@ -40,8 +46,11 @@ type keyRun struct {
 	id prefixID
 	// itemIndex is that of the first key.
 	itemIndex int
-	tracked   *trackedPartition
-	rows      *partition.Rows
+	// lastWord is the end of the prefix, whose length is wordEnd, unless that is zero.
+	lastWord uint64
+	wordEnd  int
+	tracked  *trackedPartition
+	rows     *partition.Rows
 }
 
 // LocateKeys starts to load the memory of up to MaxLocatedCount items. d is the dataset whose partitions apply. An
@@ -51,11 +60,16 @@ func (l *Locator) LocateKeys(d *Dataset, items []lookup.Item) {
 	keys, cursors, addresses := l.keys[:len(items)], l.cursors[:0], l.addresses[:0]
 	hasRuns := l.locateRuns(&d.partitions, items)
 	for i := range keys {
-		key, hash := &keys[i], entrytable.ComputeHash(items[i].Key)
-		if key.hash, key.rows = hash, nil; hasRuns && l.runs[key.position].tracked != nil {
-			run := &l.runs[key.position]
-			run.tracked.readKeys.addKey(hash)
-			key.rows = run.rows
+		key := &keys[i]
+		var tracked *trackedPartition
+		if key.rows = nil; hasRuns && l.runs[key.position].tracked != nil {
+			tracked, key.rows = l.runs[key.position].tracked, l.runs[key.position].rows
+		} else if l.isSkipped(items[i].Key) {
+			continue
+		}
+		hash := entrytable.ComputeHash(items[i].Key)
+		if key.hash = hash; tracked != nil {
+			tracked.readKeys.addKey(hash)
 		}
 		if key.rows != nil {
 			addresses = append(addresses, key.rows.GetSlotAddress(hash))
@@ -79,6 +93,15 @@ func (l *Locator) LocateKeys(d *Dataset, items []lookup.Item) {
 	if len(cursors) > 0 {
 		l.table.Locate(cursors)
 	}
+}
+
+func (l *Locator) isSkipped(key []byte) bool {
+	for i := range l.SkippedTables {
+		if l.SkippedTables[i].HasKey(key) {
+			return true
+		}
+	}
+	return false
 }
 
 // prefetchRecords loads lines that span a record of meanBytes. The processor's own prefetcher continues a longer one.
@@ -132,11 +155,10 @@ func (l *Locator) locateRuns(partitions *partitionDirectory, items []lookup.Item
 	}
 	for i := range items {
 		// The inputs of a view alternate between two partitions.
-		id, position := identifyPrefix(items[i].Key), len(runs)-1
-		if position < 0 || !runs[position].hasKey(id, items, i) {
-			if position--; position < 0 || !runs[position].hasKey(id, items, i) {
-				position, runs = len(runs), runs[:len(runs)+1]
-				runs[position].id, runs[position].itemIndex = id, i
+		key, position := items[i].Key, len(runs)-1
+		if position < 0 || !runs[position].hasKey(key) {
+			if position--; position < 0 || !runs[position].hasKey(key) {
+				runs, position = addRun(runs, items, i)
 			}
 		}
 		l.keys[i].position = position
@@ -155,7 +177,30 @@ func (l *Locator) locateRuns(partitions *partitionDirectory, items []lookup.Item
 	return true
 }
 
-func (r *keyRun) hasKey(id prefixID, items []lookup.Item, itemIndex int) bool {
+// hasKey compares two words, and so declines a prefix that has under 8 or over maxShortPrefixBytes bytes.
+func (r *keyRun) hasKey(key []byte) bool {
+	return r.wordEnd >= 8 && r.wordEnd <= len(key) && binary.LittleEndian.Uint64(key[r.wordEnd-8:]) == r.lastWord &&
+		binary.LittleEndian.Uint64(key) == r.id.low
+}
+
+// addRun returns the position of the run of the item at itemIndex, which is one of the last two or else a new one.
+func addRun(runs []keyRun, items []lookup.Item, itemIndex int) (_ []keyRun, position int) {
+	key := items[itemIndex].Key
+	id := identifyPrefix(key)
+	for position = len(runs) - 1; position >= max(0, len(runs)-2); position-- {
+		if runs[position].hasPrefix(id, items, itemIndex) {
+			return runs, position
+		}
+	}
+	position, runs = len(runs), runs[:len(runs)+1]
+	run := &runs[position]
+	if run.id, run.itemIndex, run.wordEnd = id, itemIndex, 0; id.length >= 8 && id.length <= maxShortPrefixBytes {
+		run.wordEnd, run.lastWord = id.length, binary.LittleEndian.Uint64(key[id.length-8:])
+	}
+	return runs, position
+}
+
+func (r *keyRun) hasPrefix(id prefixID, items []lookup.Item, itemIndex int) bool {
 	return r.id == id && (id.length <= maxShortPrefixBytes ||
 		string(items[itemIndex].Key[:id.length]) == string(items[r.itemIndex].Key[:id.length]))
 }

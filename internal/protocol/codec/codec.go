@@ -67,6 +67,15 @@ func NewDecoder(input []byte) Decoder { return Decoder{remaining: input} }
 
 // ReadUint reads an unsigned varint.
 func (d *Decoder) ReadUint() uint64 {
+	if len(d.remaining) > 1 && d.remaining[0] < 0x80 {
+		value := d.remaining[0]
+		d.remaining = d.remaining[1:]
+		return uint64(value)
+	}
+	return d.readLongUint()
+}
+
+func (d *Decoder) readLongUint() uint64 {
 	value, size := binary.Uvarint(d.remaining)
 	if size <= 0 {
 		d.MarkMalformed()
@@ -109,6 +118,15 @@ func (d *Decoder) ReadBytes() []byte {
 
 // ReadString reads a length-prefixed byte string and copies it.
 func (d *Decoder) ReadString() string { return string(d.ReadBytes()) }
+
+// SkipZeroPair consumes two zero integers, if they are next, and reports whether it did.
+func (d *Decoder) SkipZeroPair() bool {
+	if len(d.remaining) <= 2 || binary.LittleEndian.Uint16(d.remaining) != 0 {
+		return false
+	}
+	d.remaining = d.remaining[2:]
+	return true
+}
 
 // GetRemaining returns the unread input without consuming it.
 func (d *Decoder) GetRemaining() []byte { return d.remaining }

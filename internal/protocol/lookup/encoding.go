@@ -60,8 +60,10 @@ func (b *Batch) ReadKeys(decoder *codec.Decoder, keyCount int) {
 	var floor freshness.CommitIndex
 	var id DefinitionID
 	for i := 0; i < keyCount && !decoder.IsMalformed(); i++ {
-		floor ^= readIndex(decoder)
-		id ^= DefinitionID(decoder.ReadUint())
+		if !decoder.SkipZeroPair() {
+			floor ^= readIndex(decoder)
+			id ^= DefinitionID(decoder.ReadUint())
+		}
 		b.AddKey(decoder.ReadBytes(), floor)
 		b.Items[len(b.Items)-1].DefinitionID = id
 	}

@@ -11,7 +11,9 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/rowcache"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
+	"github.com/betterfield/freshpath/internal/rowcache/partition"
 )
 
 const benchmarkKeyBytes = 24
@@ -79,5 +81,42 @@ func BenchmarkHit(b *testing.B) {
 				})
 			})
 		}
+	}
+}
+
+// BenchmarkPartitionRequest decodes, looks up and answers a request for 1 to 19 JSON rows of a complete partition.
+func BenchmarkPartitionRequest(b *testing.B) {
+	const storeCount, rowCount, requestCount = 20, 250, 4096
+	c, random := loadCache(b, 0), rand.New(rand.NewPCG(1, 1))
+	for store := range storeCount {
+		for _, table := range []string{"price", "stock"} {
+			transfer := &partition.Transfer{Index: 10, AbsentFrom: 1}
+			for number := range rowCount {
+				value := fmt.Appendf(nil, `{"aisle":%d,"quantity":%d,"id":"%x"}`, number%20, random.IntN(100), random.Uint64()>>12)
+				transfer.AddRow(&partition.Row{Suffix: fmt.Appendf(nil, ":sku%d", number), Value: value, Version: 1})
+			}
+			info := rowcache.PartitionInfo{Prefix: fmt.Sprintf("%s:{s%d}", table, store), ByteCount: partition.MaxBytes}
+			require.NoError(b, c.layout.Load().getBaseDataset().rows.BeginPartitionLoad(info).InstallTransfer(transfer))
+		}
+	}
+	for _, table := range []string{"price", "card"} {
+		requests := make([][]byte, requestCount)
+		for i := range requests {
+			keys, store := make([]string, 1+random.IntN(19)), random.IntN(storeCount)
+			for j := range keys {
+				keys[j] = fmt.Sprintf("%s:{s%d}:sku%d", table, store, random.IntN(rowCount))
+			}
+			requests[i] = lookup.AppendUniformRequest(nil, lookup.RequestHeader{}, keys, 5, 0)
+		}
+		b.Run(table, func(b *testing.B) {
+			b.ReportAllocs()
+			batch, reply := &lookup.Batch{}, []byte(nil)
+			for i := 0; b.Loop(); i++ {
+				if batch.DecodeRequest(requests[i%requestCount]) != nil || !c.ReadResident(batch) || !batch.Items[0].Found {
+					b.Fatal("expected only hits")
+				}
+				reply = batch.AppendResponse(reply[:0], 0, 0)
+			}
+		})
 	}
 }

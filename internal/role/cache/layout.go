@@ -29,6 +29,8 @@ type layout struct {
 	datasets []*dataset
 	// tables is indexed as config.Tables.
 	tables []tableRoute
+	// computedPrefixes are those of the tables with isComputed.
+	computedPrefixes []keyspace.TablePrefix
 	// cacheRoutes lists those of the local region first.
 	cacheRoutes []cacheRoute
 	// currentAge is the largest age of a healthy stream.
@@ -172,6 +174,8 @@ func (c *Cache) buildLayout(
 		if view := table.View; view != nil {
 			if route.inputs, route.isComputed = buildInputRoute(route), view.IsComputedOnRead(); !route.isComputed {
 				route.dataset = c.addDataset(previous, next, view, table.Path.Limits.Budget)
+			} else {
+				next.computedPrefixes = append(next.computedPrefixes, route.keyPrefix)
 			}
 		}
 		next.tables = append(next.tables, route)

@@ -146,7 +146,14 @@ func (r *tableRoute) refuseItem(item *lookup.Item, code lookup.Code, reason stri
 // refuseFailedRow refuses an item whose value stands for a row that could not be computed or converted. It
 // marks an absent one invalid if no row can have its key.
 func (r *tableRoute) refuseFailedRow(item *lookup.Item) {
-	if !r.holdsJSON {
+	if r.holdsJSON {
+		r.checkJSONRow(item)
+	}
+}
+
+func (r *tableRoute) checkJSONRow(item *lookup.Item) {
+	// Each marker starts with a zero byte.
+	if item.Found && len(item.Value) > 0 && item.Value[0] != 0 && (r.View == nil || item.ValidThrough >= r.View.MinIndex) {
 		return
 	}
 	row, kind := tablestatus.DecodeRow(tablestatus.Row{Value: item.Value}, r.holdsJSON)

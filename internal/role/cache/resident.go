@@ -137,6 +137,7 @@ func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
 			continue
 		}
 		if !isLocated {
+			r.locator.SkippedTables = r.layout.computedPrefixes
 			r.locator.LocateKeys(r.layout.getBaseDataset().rows, items)
 		}
 		reservedBytes, isLocated = 0, true

@@ -40,27 +40,42 @@ func (r *Row) isStorable() bool {
 
 // computeRecordBytes omits slack.
 func (r *Row) computeRecordBytes() int {
-	return (headerBytes + len(r.Suffix) + len(r.Value) + recordAlignment - 1) &^ (recordAlignment - 1)
+	return alignRecordBytes(headerBytes + len(r.Suffix) + len(r.Value))
 }
 
-// decodeRecord sets r to alias the record at offset, and returns its size. A reader can see arbitrary bytes here, so
-// it returns zero for a record that exceeds memory.
-func (r *Row) decodeRecord(memory []byte, offset int) (recordBytes int) {
+func alignRecordBytes(byteCount int) int {
+	return (byteCount + recordAlignment - 1) &^ (recordAlignment - 1)
+}
+
+// cutRecord returns the fields of the record at offset. A reader can see arbitrary bytes here, so they are all zero for
+// a record that exceeds memory.
+func cutRecord(memory []byte, offset int) (version uint64, suffix, value []byte, recordBytes int) {
 	if offset+headerBytes > len(memory) {
-		return 0
+		return 0, nil, nil, 0
 	}
-	header, body := memory[offset:offset+headerBytes], memory[offset+headerBytes:]
-	version, layout := binary.LittleEndian.Uint64(header), binary.LittleEndian.Uint32(header[8:])
+	header, body := (*[headerBytes]byte)(memory[offset:]), memory[offset+headerBytes:]
+	layout := binary.LittleEndian.Uint32(header[8:])
 	suffixEnd := int(layout >> suffixShift & maxSuffixBytes)
 	valueEnd := suffixEnd + int(layout&maxValueBytes)
 	if valueEnd > len(body) {
-		return 0
+		return 0, nil, nil, 0
 	}
-	r.Suffix, r.Value = body[:suffixEnd], body[suffixEnd:valueEnd]
-	isSpecial, isEmpty := version&specialFlag != 0, valueEnd == suffixEnd
-	r.Version = freshness.CommitIndex(version &^ specialFlag)
-	r.IsDeleted, r.isCompressed = isSpecial && isEmpty, isSpecial && !isEmpty
-	return r.computeRecordBytes() + int(layout>>slackShift)*recordAlignment
+	recordBytes = alignRecordBytes(headerBytes+valueEnd) + int(layout>>slackShift)*recordAlignment
+	return binary.LittleEndian.Uint64(header[:]), body[:suffixEnd], body[suffixEnd:valueEnd], recordBytes
+}
+
+// decodeVersion takes results of cutRecord.
+func decodeVersion(version uint64, value []byte) (_ freshness.CommitIndex, isDeleted, isCompressed bool) {
+	isSpecial := version&specialFlag != 0
+	return freshness.CommitIndex(version &^ specialFlag), isSpecial && len(value) == 0, isSpecial && len(value) > 0
+}
+
+// decodeRecord sets r to alias the record at offset, and returns its size as cutRecord does.
+func (r *Row) decodeRecord(memory []byte, offset int) (recordBytes int) {
+	var version uint64
+	version, r.Suffix, r.Value, recordBytes = cutRecord(memory, offset)
+	r.Version, r.IsDeleted, r.isCompressed = decodeVersion(version, r.Value)
+	return recordBytes
 }
 
 // encodeRecord fills record, whose slack is at most maxSlackBytes.

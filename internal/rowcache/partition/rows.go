@@ -207,15 +207,19 @@ func (r *Rows) PeekAt(hash uint64, position int, key []byte, entry *entrytable.E
 
 // peekAt tries the slot at position first. It expands a compressed value into buffer.
 func (r *Rows) peekAt(hash uint64, position int, suffix []byte, entry *entrytable.Entry, buffer *[]byte) {
-	var row Row
 	slot := r.slots[position]
-	if slot == 0 || row.decodeRecord(r.bytes, getOffset(slot)) == 0 || string(row.Suffix) != string(suffix) {
-		if _, recordBytes := r.findRecord(hash, suffix, &row); recordBytes == 0 {
-			row = Row{Version: r.absentFrom, IsDeleted: true}
+	version, storedSuffix, value, _ := cutRecord(r.bytes, getOffset(slot))
+	if slot == 0 || string(storedSuffix) != string(suffix) {
+		version, value = uint64(r.absentFrom)|specialFlag, nil
+		if position, recordBytes := r.findRecord(hash, suffix, new(Row)); recordBytes > 0 {
+			version, _, value, _ = cutRecord(r.bytes, getOffset(r.slots[position]))
 		}
 	}
-	r.template.expandRow(&row, buffer)
-	entry.Value, entry.ValidFrom, entry.Found = row.Value, row.Version, !row.IsDeleted
+	validFrom, isDeleted, isCompressed := decodeVersion(version, value)
+	if isCompressed {
+		value = r.template.expandValue(value, buffer)
+	}
+	entry.Value, entry.ValidFrom, entry.Found = value, validFrom, !isDeleted
 	entry.Generation, entry.AsOf, entry.Moment = r.generation, 0, freshness.UnknownMoment
 }
 

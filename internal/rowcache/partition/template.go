@@ -162,37 +162,38 @@ func (t *template) expandRows(rows iter.Seq[*Row]) iter.Seq[*Row] {
 
 // getMaxSavedBytes includes the alignment of a record.
 func (t *template) getMaxSavedBytes() int {
-	return (t.textBytes + recordAlignment - 1) &^ (recordAlignment - 1)
+	return alignRecordBytes(t.textBytes)
 }
 
-// expandValue returns a part of buffer. It accepts the arbitrary bytes that a reader can see beside a write.
-func (t *template) expandValue(input []byte, buffer *[]byte) []byte {
-	if maxBytes := len(input) + t.textBytes + moveBytes; cap(*buffer) < maxBytes {
+// expandValue returns a part of buffer. It accepts the arbitrary bytes that a reader can see beside a write. With
+// bounds checks it took three times the instructions.
+func (t *template) expandValue(value []byte, buffer *[]byte) []byte {
+	// A run is read and written in whole moves. The output has each byte of value and of the segments at most once.
+	if maxBytes := len(value) + t.textBytes + moveBytes; cap(*buffer) < maxBytes {
 		*buffer = slices.Grow((*buffer)[:0], maxBytes)
 	}
-	output, segments := (*buffer)[:cap(*buffer)], t.getSegments()
-	end, position := 0, 0
-	for start := 0; start < len(segments) && segments[start] != 0 && position < len(input); {
-		gap, length := int(input[position]), int(segments[start])
-		if position, start = position+1, start+1; gap != absentSegment && position+gap <= len(input) {
-			copyRun(output[end:], input[position:], gap)
-			copyRun(output[end+gap:], segments[start:], length)
-			end, position = end+gap+length, position+gap
+	if cap(value)-len(value) < moveBytes {
+		value = slices.Grow(slices.Clip(value), moveBytes)
+	}
+	input, output := unsafe.Pointer(unsafe.SliceData(value)), unsafe.Pointer(unsafe.SliceData(*buffer))
+	segment, remaining := unsafe.Pointer(unsafe.StringData(t.segments)), len(value)
+	for t.textBytes > 0 && remaining > 0 && *(*byte)(segment) != 0 {
+		gap, length := int(*(*byte)(input)), int(*(*byte)(segment))
+		if input, remaining = unsafe.Add(input, 1), remaining-1; gap != absentSegment && gap <= remaining {
+			output = copyRun(copyRun(output, input, gap), unsafe.Add(segment, 1), length)
+			input, remaining = unsafe.Add(input, gap), remaining-gap
 		}
-		start += length
+		segment = unsafe.Add(segment, 1+length)
 	}
-	if position < len(input) {
-		end += copy(output[end:], input[position:])
-	}
-	return output[:end]
+	output = copyRun(output, input, remaining)
+	return (*buffer)[:uintptr(output)-uintptr(unsafe.Pointer(unsafe.SliceData(*buffer)))]
 }
 
-// copyRun copies at least byteCount bytes. It can read beyond the length of input, and write up to moveBytes.
-func copyRun(output, input []byte, byteCount int) {
-	if byteCount <= moveBytes && cap(input) >= moveBytes {
-		run := [moveBytes]byte(input[:moveBytes])
-		*(*[moveBytes]byte)(output) = run
-	} else {
-		copy(output, input[:byteCount])
+// copyRun returns the end of the copy. It can read and write up to moveBytes beyond byteCount.
+func copyRun(output, input unsafe.Pointer, byteCount int) unsafe.Pointer {
+	*(*[moveBytes]byte)(output) = *(*[moveBytes]byte)(input)
+	for i := moveBytes; i < byteCount; i += moveBytes {
+		*(*[moveBytes]byte)(unsafe.Add(output, i)) = *(*[moveBytes]byte)(unsafe.Add(input, i))
 	}
+	return unsafe.Add(output, byteCount)
 }
