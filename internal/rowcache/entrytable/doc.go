@@ -13,7 +13,8 @@
 //   - Pages and index together stay within the byte limit (TestTableMatchesModel).
 //   - Keys that are read once do not displace keys that are read often (TestScanKeepsFrequentKeys).
 //   - A record must be read in proportion to its size to stay (TestLargeRecordsDoNotDisplaceEquallyPopularSmallOnes,
-//     TestFrequentLargeRecordStaysAmongSmallOnes).
+//     TestFrequentLargeRecordStaysAmongSmallOnes), and less often if its miss is costly
+//     (TestSmallAndCostlyRecordsStayLonger, TestCostlyRecordsTakeBoundedShare).
 //   - Get allocates nothing, and stops writing to shared memory once an entry's frequency has
 //     saturated (TestGetDoesNotAllocate).
 //
