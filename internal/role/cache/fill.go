@@ -21,6 +21,8 @@ const (
 	// maxUpstreamReplies is how many replicas or view builders may answer one call insufficiently.
 	maxUpstreamReplies = 3
 	noDeadline         = clock.Time(math.MaxInt64)
+	// A call within these limits is completed in about the time that starting a goroutine on another thread takes.
+	maxInlineKeys, maxInlineBytes = 64, 64 << 10
 )
 
 // fillCall fetches the keys of up to maxCallKeys leases. It is sent by the goroutine that received the reads, and
@@ -90,7 +92,8 @@ func (f *fillCall) send() {
 	}
 	c.metrics.countFetch(fetchFill, len(f.itemIndexes))
 	c.pool.StartAsyncRead(c.ctx, &f.batch, f.itemIndexes, &f.options, &f.reply.bytes, func(isInline bool) {
-		if isInline && f.dataset.fills.sentCount.Load() > 1 {
+		isLarge := len(f.itemIndexes) > maxInlineKeys || len(f.reply.bytes) > maxInlineBytes
+		if isInline && isLarge && f.dataset.fills.sentCount.Load() > 1 {
 			// The replies of the other calls must not wait behind this one.
 			c.startWork(f.complete)
 		} else {

@@ -14,6 +14,9 @@ const (
 	// While a fill is in flight, new keys share the next one. It is sent when any fill ends, when it is
 	// full, or after maxBatchDelay. So an idle cache adds no delay, and calls grow with the load.
 	maxBatchDelay = time.Millisecond
+	// On a slower network that delay is batchRoundTripCount round trips, up to maxSlowBatchDelay. A reply then usually
+	// precedes the timer, and the next call carries its acknowledgement (journal/fill-cost.md).
+	batchRoundTripCount, maxSlowBatchDelay = 3, 5 * time.Millisecond
 	// At most maxFillCalls fills are in flight, and maxQueuedCalls wait for them. The first covers fillTimeout at one call in
 	// each maxBatchDelay, so a queue grows at the upstream, whose admission can see it.
 	maxFillCalls   = 1024
@@ -127,7 +130,7 @@ func (d *dataset) unlockAndSendCalls(isDue bool) {
 	}
 	switch isWaiting := len(queue.unsent) > 0 && !isDue; {
 	case isWaiting && !queue.batchTimer.isSet:
-		queue.batchTimer.setDelay(maxBatchDelay, d, (*dataset).sendAllFills)
+		queue.batchTimer.setDelay(d.computeBatchDelay(), d, (*dataset).sendAllFills)
 	case !isWaiting && queue.batchTimer.isSet:
 		queue.batchTimer.isSet = false
 		queue.batchTimer.timer.Stop()
@@ -136,6 +139,14 @@ func (d *dataset) unlockAndSendCalls(isDue bool) {
 	for _, call := range due {
 		call.send()
 	}
+}
+
+func (d *dataset) computeBatchDelay() time.Duration {
+	var roundTrip time.Duration
+	if peers := d.upstreams.Load().peers; len(peers) > 0 {
+		roundTrip = peers[0].GetRoundTrip()
+	}
+	return min(max(maxBatchDelay, batchRoundTripCount*roundTrip), maxSlowBatchDelay)
 }
 
 // takeCall moves the oldest unsent call to sent.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
 
 func TestMissesShareCallsOnlyWhileOneIsInFlight(t *testing.T) {
@@ -116,4 +117,27 @@ func TestReadEndsAtItsOwnDeadline(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMissesShareFewerCallsOnASlowNetwork(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		const roundTrip, missCount, missInterval = 3 * time.Millisecond, 1000, 100 * time.Microsecond
+		c.Network.SetLinks([]string{"dialer"}, func(_, _ string) simnet.Link { return simnet.Link{Delay: roundTrip / 2} })
+		c.restartCache(0)
+		time.Sleep(2 * time.Second)
+		require.Equal(t, roundTrip, c.requireFresh(0, "order:first", 0).latency)
+		countCalls := func() int64 { return c.replicas[0].readCallCount.Load() + c.replicas[1].readCallCount.Load() }
+		earlierCount := countCalls()
+		var readers sync.WaitGroup
+		for i := range missCount {
+			time.Sleep(missInterval)
+			readers.Go(func() {
+				actual := c.readKey(0, fmt.Sprint("order:", i), 0)
+				assert.Equal(t, freshness.StatusFresh, actual.status)
+				assert.LessOrEqual(t, actual.latency, 2*roundTrip)
+			})
+		}
+		readers.Wait()
+		require.LessOrEqual(t, countCalls()-earlierCount, int64(missCount*missInterval/roundTrip)+2)
+	})
 }
