@@ -27,18 +27,21 @@ func (r *fillReply) release() {
 	}
 }
 
-// retainReply precedes an answer from reply. A read leaves only its last reply.
+// retainReply precedes an answer from reply. A read leaves only its last two replies: it often joins a call in flight
+// for some keys, and the next call for the others.
 func (t *tableRead) retainReply(reply *fillReply) {
-	if t.reply != reply {
-		t.reply = reply
+	if t.replies[0] != reply {
+		t.replies = [2]*fillReply{reply, t.replies[0]}
 		reply.userCount.Add(1)
 	}
 }
 
 // releaseReply follows onDone. Only a read with an output has no further use for its values.
 func (t *tableRead) releaseReply() {
-	if t.reply != nil && t.parent.output != nil {
-		t.reply.release()
+	for _, reply := range t.replies {
+		if reply != nil && t.parent.output != nil {
+			reply.release()
+		}
 	}
-	t.reply = nil
+	t.replies = [2]*fillReply{}
 }

@@ -57,3 +57,15 @@ func TestValuesSurviveTheReuseOfReplyMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestReadReleasesTheRepliesOfTwoCalls(t *testing.T) {
+	read := &tableRead{parent: &pendingRead{pendingRequest: pendingRequest{output: unbufferedOutput{}}}}
+	first, second := newFillReply(), newFillReply()
+	for _, reply := range []*fillReply{first, first, second, second} {
+		read.retainReply(reply)
+	}
+	assert.EqualValues(t, 2, first.userCount.Load())
+	read.releaseReply()
+	assert.EqualValues(t, 1, first.userCount.Load())
+	assert.EqualValues(t, 1, second.userCount.Load())
+}

@@ -31,7 +31,8 @@ type tableRead struct {
 	// arena holds copies of values, because the parts of a read run concurrently.
 	arena lookup.Arena
 	rows  rowComputation
-	reply *fillReply
+	// replies are the last two that have answered a task, the later first.
+	replies [2]*fillReply
 	// pageParts are those of the last fill or escalation of a range read, which has one task.
 	pageParts []pagePart
 	// firstPart is the first of them as it arrived, which mergeParts may have replaced since.
