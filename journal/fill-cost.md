@@ -13,7 +13,7 @@ On real machines 16% of the keys missed. By inference, clients had diverted the 
 Stopping two of ten caches for half of the time raised the misses from 5% to 9% here. The policy then filled the memory with partitions, and dropped few.
 
 ## The limit
-A call is two packets and two wakeups, which take about 110 µs at the [unit costs](wakeups.md). It took about 165.
+A call is two packets and two wakeups, which take about 110 µs at the [unit costs](wakeups.md). It took about 190.
 
 | percent of the role, at e6f21947 | cache | replica |
 | --- | --- | --- |
@@ -23,7 +23,7 @@ A call is two packets and two wakeups, which take about 110 µs at the [unit cos
 | All other work for fills | 6.4 | 21 |
 
 No function of the last row has 2% of its role. Only fewer calls can therefore save much. The checks of lineage, which bug fixes added, are 2.4% of a replica and 0.2% of a cache.
-Bare acknowledgements are under 1% of a replica's fill packets on loopback, and were a fifth of them on real machines.
+Bare acknowledgements are under 1% of a replica's fill packets on loopback, and were a seventh of them on real machines.
 
 ## Changes
 | change | method | before | after |
