@@ -95,11 +95,10 @@ func (b *Builder) limitDiskMemory(memoryBytes int) int {
 func (b *Builder) newDiskPlanner() func(tableBytes int) int {
 	maxTableBytes := b.maxResidentBytes + rand.IntN(b.maxResidentBytes/4+1)
 	return func(tableBytes int) int {
-		share := b.computeDiskShare()
-		if tableBytes <= maxTableBytes && (tableBytes <= share || !b.isMemoryShort()) {
+		if tableBytes <= maxTableBytes && (!b.isMemoryShort() || tableBytes <= b.computeDiskShare()) {
 			return 0
 		}
-		return min(share, tableBytes+int(max(0, b.computeFreeBytes()/2)))
+		return min(b.computeDiskShare(), tableBytes+int(max(0, b.computeFreeBytes()/2)))
 	}
 }
 

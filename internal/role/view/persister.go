@@ -18,8 +18,9 @@ import (
 const (
 	logInterval       = 200 * time.Millisecond
 	diskRetryInterval = 10 * time.Second
-	// A checkpoint is due when the log exceeds both minCheckpointLogBytes and the size of the state.
-	// That bounds the disk writes to about twice the minimum. maxCheckpointLogBytes bounds the time of a restart.
+	// A checkpoint is due when the log exceeds both minCheckpointLogBytes and checkpointLogFactor times the size of the
+	// state. It also makes each row move at its next write. maxCheckpointLogBytes bounds the time of a restart.
+	checkpointLogFactor   = 4
 	minCheckpointLogBytes = 4 << 20
 	maxCheckpointLogBytes = 32 << 20
 	checkpointBatchBytes  = 256 << 10
@@ -152,7 +153,7 @@ func (p *persister) persistState(ctx context.Context) error {
 	d.shrinkDisk(d.pipeline, true)
 	d.recordSize()
 	disk := d.pipeline.GetDisk()
-	isDue := d.hasLogGap || p.directory.GetLogBytes() > min(max(minCheckpointLogBytes, stateBytes), maxCheckpointLogBytes)
+	isDue := d.hasLogGap || p.directory.GetLogBytes() > min(max(minCheckpointLogBytes, checkpointLogFactor*stateBytes), maxCheckpointLogBytes)
 	d.writeMutex.Unlock()
 	d.metrics.stateRows.Set(float64(rowCount))
 	d.metrics.stateBytes.Set(float64(stateBytes))

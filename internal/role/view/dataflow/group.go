@@ -204,7 +204,9 @@ func compareDeltas(a, b *delta) int {
 
 // applyDeltas updates each group once.
 func (g *groupSet) applyDeltas(deltas []delta, index freshness.CommitIndex) {
-	if g.index = index; len(deltas) > 2 || len(deltas) == 2 && compareDeltas(&deltas[0], &deltas[1]) > 0 {
+	if g.index = index; len(deltas) == 2 && compareDeltas(&deltas[0], &deltas[1]) > 0 {
+		deltas[0], deltas[1] = deltas[1], deltas[0]
+	} else if len(deltas) > 2 {
 		slices.SortFunc(deltas, func(a, b delta) int { return compareDeltas(&a, &b) })
 	}
 	for remaining := deltas; len(remaining) > 0; {

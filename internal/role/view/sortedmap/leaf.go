@@ -2,6 +2,7 @@ package sortedmap
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
@@ -16,11 +17,24 @@ func cutEntry(entries []byte) (key, value, rest []byte) {
 	return key, value, rest
 }
 
+// loadHead returns the first eight bytes of key, or zero if it has fewer.
+func loadHead(key []byte) uint64 {
+	if len(key) < 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(key)
+}
+
 // findEntry returns the byte range of the entry at key, or else the empty range where it belongs.
 func findEntry(entries, key []byte) (start, end int) {
+	keyHead := loadHead(key)
 	for ; start < len(entries); start = end {
-		entryKey, _, rest := cutEntry(entries[start:])
+		entryKey, rest := codec.CutBytes(entries[start:])
+		_, rest = codec.CutBytes(rest)
 		end = len(entries) - len(rest)
+		if len(entryKey) >= 8 && loadHead(entryKey) < keyHead {
+			continue
+		}
 		switch order := bytes.Compare(entryKey, key); {
 		case order == 0:
 			return start, end

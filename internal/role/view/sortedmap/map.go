@@ -82,13 +82,28 @@ func (m *Map) locateLeaf(key []byte) (blockIndex, leafIndex int) {
 	return blockIndex, findNode(m.blocks[blockIndex].content, &pivot)
 }
 
+// coversKey takes any indexes. It is false for the last leaf of a block.
+func (m *Map) coversKey(blockIndex, leafIndex int, pivot *separator) bool {
+	if blockIndex >= len(m.blocks) || leafIndex+1 >= len(m.blocks[blockIndex].content) {
+		return false
+	}
+	leaves := m.blocks[blockIndex].content[leafIndex:]
+	return !pivot.isBefore(&leaves[0].lowerBound) && pivot.isBefore(&leaves[1].lowerBound)
+}
+
 // findLeaf sets blockIndex and leafIndex.
 func (m *Map) findLeaf(key []byte) *leaf {
 	if m.blocks == nil {
 		m.blocks = []block{{content: []leaf{{}}}}
 	}
-	pivot, recent := newSeparator(key), m.blocks[m.blockIndex].content[m.leafIndex:]
-	if len(recent) < 2 || pivot.isBefore(&recent[0].lowerBound) || !pivot.isBefore(&recent[1].lowerBound) {
+	pivot := newSeparator(key)
+	if m.prefetcher.hints != nil {
+		if hint := m.prefetcher.getHint(&pivot); m.coversKey(int(hint.blockIndex), int(hint.leafIndex), &pivot) {
+			m.blockIndex, m.leafIndex = int(hint.blockIndex), int(hint.leafIndex)
+			return &m.blocks[m.blockIndex].content[m.leafIndex]
+		}
+	}
+	if !m.coversKey(m.blockIndex, m.leafIndex, &pivot) {
 		m.blockIndex, m.leafIndex = m.locateLeaf(key)
 	}
 	return &m.blocks[m.blockIndex].content[m.leafIndex]

@@ -9,12 +9,21 @@ type prefetcher struct {
 	searches []leafSearch
 	// keys backs the pivots.
 	keys []byte
+	// hints holds the results of recent searches. A write can make them wrong.
+	hints *[256]leafLocation
+}
+
+type leafLocation struct{ blockIndex, leafIndex int32 }
+
+func (p *prefetcher) getHint(pivot *separator) *leafLocation {
+	return &p.hints[(pivot.high*31+pivot.low)*0x9e3779b97f4a7c15>>56]
 }
 
 // leafSearch is a binary search in progress. One of leaves covers pivot.
 type leafSearch struct {
 	pivot  separator
 	leaves []leaf
+	leafLocation
 }
 
 // PrefetchKey schedules a load of the leaf of key into the processor's cache, and flushes when the batch is full.
@@ -32,8 +41,12 @@ func (m *Map) PrefetchKey(key []byte) {
 // FlushPrefetch loads the scheduled leaves. All searches take each step together, and start to load their next.
 func (m *Map) FlushPrefetch() {
 	searches := m.prefetcher.searches
+	if m.prefetcher.hints == nil {
+		m.prefetcher.hints = new([256]leafLocation)
+	}
 	for i := range searches {
-		searches[i].setLeaves(m.blocks[findNode(m.blocks, &searches[i].pivot)].content)
+		searches[i].blockIndex = int32(findNode(m.blocks, &searches[i].pivot))
+		searches[i].setLeaves(m.blocks[searches[i].blockIndex].content)
 	}
 	for isSearching := true; isSearching; {
 		isSearching = false
@@ -43,15 +56,17 @@ func (m *Map) FlushPrefetch() {
 				search.setLeaves(search.leaves[:middle])
 			} else {
 				search.setLeaves(search.leaves[middle:])
+				search.leafIndex += int32(middle)
 			}
 			isSearching = isSearching || len(search.leaves) > 1
 		}
 	}
 	for i := range searches {
 		prefetch.LoadSlice(searches[i].leaves[0].content)
+		*m.prefetcher.getHint(&searches[i].pivot) = searches[i].leafLocation
 	}
 	clear(searches)
-	m.prefetcher = prefetcher{searches: searches[:0], keys: m.prefetcher.keys[:0]}
+	m.prefetcher.searches, m.prefetcher.keys = searches[:0], m.prefetcher.keys[:0]
 }
 
 func (s *leafSearch) setLeaves(leaves []leaf) {
