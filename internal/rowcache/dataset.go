@@ -41,7 +41,9 @@ type Dataset struct {
 	window      window
 	windowOrder *windowOrder
 	policy      partitionPolicy
-	isClosed    bool
+	// hasEntries says that the table may have an entry of the generation.
+	hasEntries bool
+	isClosed   bool
 	// lastStoredCount is the Store's storedCount after the last StoreEntry of this Dataset.
 	lastStoredCount uint64
 }
@@ -78,7 +80,7 @@ func (d *Dataset) StartGeneration(position freshness.CommitIndex) {
 	d.store.Lock()
 	defer d.store.Unlock()
 	d.dropPartitions("")
-	d.window, d.windowOrder = newWindow(position), nil
+	d.window, d.windowOrder, d.hasEntries = newWindow(position), nil, false
 	if d.owner.HasTableStatuses() {
 		d.window.minKnownIndex = position
 	}

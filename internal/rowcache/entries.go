@@ -57,6 +57,7 @@ func (d *Dataset) StoreEntry(hash uint64, key []byte, entry entrytable.Entry) (w
 	wasResident = d.store.Table.Peek(hash, key, &resident)
 	if !wasResident || resident.Generation != entry.Generation || resident.GetKnownIndex() <= entry.GetKnownIndex() {
 		d.store.Table.Put(hash, key, &entry)
+		d.hasEntries = true
 	}
 	return wasResident
 }

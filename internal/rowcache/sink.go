@@ -44,7 +44,9 @@ func (d *Dataset) applyGroup(changes []change.Change, hashes []uint64, bufferNum
 	var partitions [entrytable.PrefetchCount]*trackedPartition
 	d.window.prefetchBuckets(hashes)
 	d.partitions.locateChanges(changes, hashes, partitions[:len(changes)])
-	d.store.Table.Prefetch(hashes)
+	if d.hasEntries {
+		d.store.Table.Prefetch(hashes)
+	}
 	for i := range changes {
 		committed := &changes[i]
 		if table, isStatus := keyspace.CutTableStatusKey(committed.Key); isStatus {
@@ -54,9 +56,15 @@ func (d *Dataset) applyGroup(changes []change.Change, hashes []uint64, bufferNum
 		var next windowChange
 		next.hash, next.key, next.replacedLocation = hashes[i], committed.Key, d.window.replacedValues.getLastLocation()
 		next.index, next.value, next.isFound = committed.Index, committed.Value, committed.Kind == change.KindSet
-		d.updateEntry(&next)
+		if d.hasEntries {
+			d.updateEntry(&next)
+		}
 		d.updatePartition(partitions[i], &next)
 		d.window.addChange(&next, logLocation{bufferNumber: bufferNumber, offset: offsets[i]})
+		// Only the absences of a complete partition need the deletes.
+		if !next.isFound && !d.HasPartitionsOnlyForPages {
+			d.window.deletes.addDelete(next.hash, next.index)
+		}
 	}
 }
 

@@ -149,9 +149,6 @@ func (w *window) addChange(next *windowChange, location logLocation) {
 	added.location, added.replacedLocation = location, next.replacedLocation
 	added.dataBytes = uint32(len(next.key)+len(next.value)) + next.replaced.byteCount
 	w.linkChange(w.end)
-	if !next.isFound {
-		w.deletes.addDelete(next.hash, next.index)
-	}
 	if w.end, w.byteCount = w.end+1, w.byteCount+added.countBytes(); w.end-w.first > maxChainLength*len(w.buckets) {
 		w.resizeBuckets(maxChainLength * len(w.buckets))
 	}
