@@ -51,6 +51,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 ## Overload and routing
 
 - [admission](admission.md): The server measures its queue, and serves deferred reads newest first.
+- [futile-refusals](futile-refusals.md): A read whose refusal saves little may wait longer, and handshakes yield to a backlog.
 - [overload-start](overload-start.md): Why the start of an overload refused the tightest path.
 - [overload-shedding](overload-shedding.md): The Redis and HTTP front ends refuse the oldest input of a backlog.
 - [reply-memory](reply-memory.md): Each value is reserved from one budget before it is copied.

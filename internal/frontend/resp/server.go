@@ -58,6 +58,7 @@ func NewServer(
 	env := requests.Env
 	s := &Server{env: env, service: requests, assignments: assignments, serveWire: serveWire, startedAt: env.Clock.Now()}
 	s.connections = descriptors.NewConnectionLimit(descriptors.ReadBudget(true).ClientConnections)
+	s.connections.HasBacklog = env.Admission.HasStandingQueue
 	s.clockID = rand.Uint64N(1 << 53)
 	s.slotMigration.Store(newSlotMigration())
 	s.notifiedClientActiveUntil.Store(int64(s.startedAt))

@@ -62,6 +62,7 @@ type Controller struct {
 	isOverloaded bool
 	deferred     deferredQueue
 	meter        excessMeter
+	lookups      lookupMeter
 	ranks        rankSelector
 }
 
@@ -117,8 +118,22 @@ func (c *Controller) AdmitRead(delay time.Duration, rank lookup.ShedRank, isHedg
 		}
 		return decision
 	}
+	return c.admitRead(delay, 0, rank)
+}
+
+// AdmitFirstRead is AdmitRead for the first read of a connection's input, which bears the cost of the system calls.
+// If that is most of the node's work, a refusal saves little and its repetition adds more, so the read may wait longer.
+func (c *Controller) AdmitFirstRead(delay time.Duration, rank lookup.ShedRank) Decision {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	allowedDelay := min(delay, c.lookups.allowance)
+	return c.admitRead(delay-allowedDelay, allowedDelay, rank)
+}
+
+// admitRead takes a queueing delay in two parts. Only the excess depends on allowedDelay.
+func (c *Controller) admitRead(delay, allowedDelay time.Duration, rank lookup.ShedRank) Decision {
 	decision := c.decideRead(delay, rank)
-	c.recordReads(delay, 1, decision >= DecisionDefer)
+	c.recordReads(delay, allowedDelay, 1, decision >= DecisionDefer)
 	c.current.rankReadCounts[rank]++
 	if c.level > 0 && rank < c.deferred.firstRank && delay > maxProtectedDelay {
 		c.deferred.pausedUntil = time.Now().Add(MaxOverloadDelay)
@@ -166,7 +181,7 @@ func (c *Controller) recordRefusals(readCount int) {
 	c.ranks.limitShedMisses()
 }
 
-func (c *Controller) recordReads(delay time.Duration, readCount int, isUnserved bool) {
+func (c *Controller) recordReads(delay, allowedDelay time.Duration, readCount int, isUnserved bool) {
 	now, m := time.Now(), &c.current
 	if !c.isMeasuring.Load() {
 		c.meter.startInterval(now)
@@ -175,14 +190,15 @@ func (c *Controller) recordReads(delay time.Duration, readCount int, isUnserved 
 		if c.isOverloaded {
 			c.ranks.endInterval(c.meter.computeMeanDelay())
 		}
+		c.lookups.endInterval(c.meter.readCount, now.Sub(c.meter.startedAt))
 		c.meter.endInterval(now)
 	}
 	c.meter.readCount += readCount
-	c.meter.totalDelay += time.Duration(readCount) * delay
+	c.meter.totalDelay += time.Duration(readCount) * (delay + max(0, allowedDelay-unreportedDelay))
 	if c.level == 0 && (!c.isMeasuring.Load() || now.Sub(m.startedAt) >= delayInterval) {
 		c.judgeDelay(now)
 		*m = measurement{startedAt: now}
-		if c.isMeasuring.Store(c.firstDelay > 0 || delay > MaxOverloadDelay || c.meter.isActive()); !c.isMeasuring.Load() {
+		if c.isMeasuring.Store(c.firstDelay > 0 || delay+allowedDelay > MaxOverloadDelay || c.meter.isActive()); !c.isMeasuring.Load() {
 			return
 		}
 	}

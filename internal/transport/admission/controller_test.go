@@ -32,6 +32,8 @@ type modelServer struct {
 
 	extraServiceTime time.Duration
 	readBytes        int
+	// hasSoleReads gives each read an input of its own.
+	hasSoleReads bool
 }
 
 func (s *modelServer) yieldCore(duration time.Duration) {
@@ -51,7 +53,7 @@ func (s *modelServer) receiveRead(arrivedAt time.Time) {
 	time.Sleep(s.receiveTime)
 	s.receivedCount++
 	rank := lookup.ShedRank(s.receivedCount % max(1, s.rankCount))
-	switch s.controller.AdmitRead(time.Since(arrivedAt), rank, false) {
+	switch s.decideRead(time.Since(arrivedAt), rank) {
 	case DecisionServe, DecisionServeHits:
 		s.finishRead(arrivedAt, rank, true)
 		s.yieldCore(0)
@@ -69,6 +71,13 @@ func (s *modelServer) receiveRead(arrivedAt time.Time) {
 		s.startDrain()
 		s.controller.DeferReads(reads)
 	}
+}
+
+func (s *modelServer) decideRead(delay time.Duration, rank lookup.ShedRank) Decision {
+	if s.hasSoleReads {
+		return s.controller.AdmitFirstRead(delay, rank)
+	}
+	return s.controller.AdmitRead(delay, rank, false)
 }
 
 // startDrain makes the controller select its first deferred read only once it has the core. On a second real processor
@@ -94,6 +103,7 @@ func (s *modelServer) finishRead(arrivedAt time.Time, rank lookup.ShedRank, isAd
 	}
 	s.delays = append(s.delays, time.Since(arrivedAt))
 	time.Sleep(serviceTime - s.receiveTime + s.extraServiceTime)
+	s.controller.RecordLookups(1, serviceTime-s.receiveTime+s.extraServiceTime)
 	s.replyTimes = append(s.replyTimes, time.Now())
 }
 

@@ -44,6 +44,13 @@ func (c *Controller) GetState() lookup.NodeState {
 	}
 }
 
+// HasStandingQueue reports whether reads have just waited for longer than one stall explains.
+func (c *Controller) HasStandingQueue() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.meter.standingCount >= minStandingCount && time.Since(c.meter.startedAt) < maxIntervalAge
+}
+
 // SetCatchingUp sets lookup.NodeState.IsCatchingUp.
 func (c *Controller) SetCatchingUp(isCatchingUp bool) { c.meter.isCatchingUp.Store(isCatchingUp) }
 

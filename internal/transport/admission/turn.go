@@ -27,7 +27,7 @@ func (c *Controller) StartTurn(turn *Turn, delay time.Duration, readCount int) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.recordReads(delay, readCount, isLate)
+	c.recordReads(delay, 0, readCount, isLate)
 	c.current.backlogCount += readCount
 	*turn = Turn{rankPolicy: c.ranks.rankPolicy, delay: delay, isMeasured: true}
 	turn.isShedding, turn.shedsMarginalRank = c.isOverloaded, c.level == maxLevel

@@ -14,6 +14,9 @@ const refusalDivisor = 16
 // oldest that is closing, or else that has not authenticated, so such sockets keep no peer or client out.
 // It also bounds the memory of those that have not authenticated, and orders their handshakes.
 type ConnectionLimit struct {
+	// HasBacklog, unless it is nil, reports whether the work of established connections waits. Set it before the first use.
+	HasBacklog func() bool
+
 	maxCount int
 
 	mutex sync.Mutex

@@ -9,8 +9,13 @@ import (
 	"time"
 )
 
-// A listener starts one handshake in each maxHandshakeInterval even if the process is never idle.
-const maxHandshakeInterval = 20 * time.Millisecond
+const (
+	// A listener starts one handshake in each maxHandshakeInterval even if the process is never idle.
+	maxHandshakeInterval = 20 * time.Millisecond
+	// During ConnectionLimit.HasBacklog it starts at most one in each backlogHandshakeInterval. An idle thread then
+	// shows no spare capacity: the backlog can be that of one event loop, or of the machine.
+	backlogHandshakeInterval = 10 * time.Millisecond
+)
 
 var (
 	errReplaced   = errors.New("a newer connection has replaced this one")
@@ -83,6 +88,9 @@ func (l *ConnectionLimit) dispatchHandshakes() {
 	queue := &l.handshakes
 	for isDispatching := true; isDispatching; {
 		startedAt := time.Now()
+		if l.HasBacklog != nil && l.HasBacklog() {
+			time.Sleep(backlogHandshakeInterval)
+		}
 		queue.idle.waitForNetworkPoll()
 		l.mutex.Lock()
 		for range min(queue.waiting.Len(), 1+int(time.Since(startedAt)/maxHandshakeInterval)) {

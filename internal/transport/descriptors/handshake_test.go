@@ -84,3 +84,18 @@ func TestWaitingHandshakeEndsWithItsContextOrItsReplacement(t *testing.T) {
 	connectSlot(t, limit)
 	require.ErrorIs(t, <-results, errReplaced)
 }
+
+func TestBacklogSpacesHandshakes(t *testing.T) {
+	const handshakeCount = 20
+	limit := NewConnectionLimit(handshakeCount)
+	limit.HasBacklog = func() bool { return true }
+	startedAt, results := time.Now(), make(chan error)
+	for range handshakeCount {
+		slot, _ := connectSlot(t, limit)
+		go func() { results <- slot.WaitForHandshakeTurn(t.Context()) }()
+	}
+	for range handshakeCount {
+		require.NoError(t, <-results)
+	}
+	require.GreaterOrEqual(t, time.Since(startedAt), handshakeCount*backlogHandshakeInterval)
+}

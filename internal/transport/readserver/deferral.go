@@ -14,7 +14,7 @@ import (
 const deferredCallBytes = 256
 
 // decideCall looks at the keys of call only if some reads are late.
-func (c *connection) decideCall(call *wire.Call, delay time.Duration) (admission.Decision, lookup.ShedRank) {
+func (c *connection) decideCall(call *wire.Call, delay time.Duration, isFirst bool) (admission.Decision, lookup.ShedRank) {
 	if c.Admission.IsPunctual(delay) {
 		return admission.DecisionServe, 0
 	}
@@ -22,6 +22,9 @@ func (c *connection) decideCall(call *wire.Call, delay time.Duration) (admission
 	if keyCount := finder.AddRequest(call.Payload); keyCount == 0 {
 		// It is a probe of the node's state.
 		return admission.DecisionServe, 0
+	}
+	if isFirst && call.Method != wire.MethodHedge {
+		return c.Admission.AdmitFirstRead(delay, finder.Rank), finder.Rank
 	}
 	return c.Admission.AdmitRead(delay, finder.Rank, call.Method == wire.MethodHedge), finder.Rank
 }

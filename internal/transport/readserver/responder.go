@@ -77,7 +77,7 @@ func (r *responder) endGroup() {
 	if r.asyncReader != nil && r.pendingCount.Load() > 0 {
 		r.conn.RunAfterRound((*fillTask)(r.connection))
 	}
-	r.isHolding = false
+	r.isHolding, r.hasReceivedRead = false, false
 }
 
 // connection holds what the reads of one wire.Conn share.
@@ -111,8 +111,10 @@ type responder struct {
 	holdStartedAt time.Time
 	isHolding     bool
 	// isCorked says that the replies are written only at the end.
-	isCorked   bool
-	lateGroups []lateGroup
+	isCorked bool
+	// hasReceivedRead says that the present input has had a read.
+	hasReceivedRead bool
+	lateGroups      []lateGroup
 }
 
 // callGroup holds unanswered calls that have the same options.
@@ -157,7 +159,8 @@ func (r *responder) admitCall(call wire.Call) {
 	if r.group == nil {
 		r.groupStartedAt = time.Now()
 	}
-	if decision, rank := r.decideCall(&call, r.groupStartedAt.Sub(call.ArrivedAt)); decision == admission.DecisionDefer {
+	decision, rank := r.decideCall(&call, r.groupStartedAt.Sub(call.ArrivedAt), !r.hasReceivedRead)
+	if r.hasReceivedRead = true; decision == admission.DecisionDefer {
 		r.deferCall(call, rank)
 	} else {
 		r.addCall(call, decision)
@@ -248,6 +251,7 @@ func (r *responder) answerGroup() {
 	var groupLatency time.Duration
 	if r.RecordReplies != nil {
 		groupLatency = time.Since(r.groupStartedAt)
+		r.Admission.RecordLookups(len(g.calls), groupLatency)
 	}
 	for _, call := range g.calls {
 		items := g.batch.Items[call.start:call.end]
