@@ -3,11 +3,16 @@ package sorter
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 )
 
-// digitBytes of a key fit a KeyRange.digit, beside their count.
-const digitBytes = 7
+const (
+	// digitBytes of a key fit a KeyRange.digit, beside their count.
+	digitBytes = 7
+	// minRadixLength is the number of ranges from which a pass over 256 buckets pays.
+	minRadixLength = 48
+)
 
 // KeyRange locates a key in a buffer.
 type KeyRange struct {
@@ -29,7 +34,7 @@ func appendSorted(output []KeyRange, buffer []byte, ranges []KeyRange, depth uin
 	for i := range ranges {
 		ranges[i].digit = computeDigit(buffer[ranges[i].Start+depth : ranges[i].End])
 	}
-	slices.SortFunc(ranges, func(a, b KeyRange) int { return cmp.Compare(a.digit, b.digit) })
+	sortByDigit(ranges)
 	for count := 0; len(ranges) > 0; ranges = ranges[count:] {
 		latest := ranges[0]
 		for count = 1; count < len(ranges) && ranges[count].digit == latest.digit; count++ {
@@ -44,6 +49,45 @@ func appendSorted(output []KeyRange, buffer []byte, ranges []KeyRange, depth uin
 		}
 	}
 	return output
+}
+
+// sortByDigit is an in-place radix sort, which avoids the mispredicted branches of comparisons.
+func sortByDigit(ranges []KeyRange) {
+	if len(ranges) < minRadixLength {
+		slices.SortFunc(ranges, func(a, b KeyRange) int { return cmp.Compare(a.digit, b.digit) })
+		return
+	}
+	var differentBits uint64
+	for i := range ranges {
+		differentBits |= ranges[i].digit ^ ranges[0].digit
+	}
+	if differentBits == 0 {
+		return
+	}
+	shift := max(0, bits.Len64(differentBits)-8)
+	var starts, ends [256]uint32
+	for i := range ranges {
+		ends[byte(ranges[i].digit>>shift)]++
+	}
+	for bucket := 1; bucket < len(ends); bucket++ {
+		starts[bucket] = ends[bucket-1]
+		ends[bucket] += starts[bucket]
+	}
+	var bucketStart uint32
+	for bucket, end := range ends {
+		// The swaps of one pass are independent of each other, unlike those along a cycle.
+		for starts[bucket] < end {
+			for i := starts[bucket]; i < end; i++ {
+				target := &starts[byte(ranges[i].digit>>shift)]
+				ranges[i], ranges[*target] = ranges[*target], ranges[i]
+				*target++
+			}
+		}
+		if end-bucketStart > 1 {
+			sortByDigit(ranges[bucketStart:end])
+		}
+		bucketStart = end
+	}
 }
 
 func computeDigit(suffix []byte) (digit uint64) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 )
 
 const (
@@ -52,6 +53,7 @@ func writeChunks(
 			denseEnd = end
 		}
 		for i := range chunk {
+			prefetch.LoadSlice(chunk[min(i+prefetchDistance, len(chunk)-1)].Value)
 			if err := writer.writeChange(&chunk[i]); err != nil {
 				return err
 			}

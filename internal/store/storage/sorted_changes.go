@@ -2,20 +2,21 @@ package storage
 
 import (
 	"bytes"
-	"container/heap"
-	"runtime"
 	"slices"
+	"sort"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/store/sorter"
 )
 
 const (
 	// maxRunLength keeps one sort within the processor's cache, and bounds the time of one step.
-	maxRunLength   = 1 << 15
-	prefetchLength = 16
-	cacheLineBytes = 64
+	maxRunLength = 1 << 15
+	// prefetchDistance is the number of changes whose cache misses overlap. prefetchBytes covers a usual header and key.
+	prefetchDistance = 8
+	prefetchBytes    = 64
 )
 
 // sortedChanges yields the last change of each key in some memtables, in key order. It sorts short runs
@@ -26,7 +27,8 @@ type sortedChanges struct {
 	// unsorted is oldest first. sortedCount entries of its first list are in runs.
 	unsorted    []changeList
 	sortedCount int
-	runs        runHeap
+	// runs are not empty, and are ordered by firstKey and then newest first.
+	runs []*sortedRun
 	// Each run is sorted in scratchRows, whose numbers are those of the entries.
 	scratchKeys []byte
 	scratchRows []sorter.KeyRange
@@ -39,6 +41,8 @@ type sortedRun struct {
 	rank int
 	keys []byte
 	rows []runRow
+	// firstKey is that of rows[0].
+	firstKey []byte
 }
 
 type runRow struct{ keyStart, keyEnd, entryNumber uint32 }
@@ -50,21 +54,18 @@ func (r *sortedRun) appendRow(key []byte, entryNumber uint32) {
 	r.rows = append(r.rows, runRow{keyStart: uint32(len(r.keys) - len(key)), keyEnd: uint32(len(r.keys)), entryNumber: entryNumber})
 }
 
-// prefetchRows loads the next changes of the run, at every prefetchLength rows, with overlapping cache misses.
+// prefetchRows starts to load a later change of the run, and the entry that locates a still later one.
 func (r *sortedRun) prefetchRows() {
-	if len(r.rows)%prefetchLength != 0 {
-		return
+	if len(r.rows) > 2*prefetchDistance {
+		prefetch.Load(&r.list.entries[r.rows[2*prefetchDistance].entryNumber-1])
+		r.list.prefetchChange(r.rows[prefetchDistance].entryNumber)
 	}
-	var entries [prefetchLength]memtableEntry
-	for i := range entries {
-		entries[i] = r.list.entries[r.rows[i].entryNumber-1]
-	}
-	var checksum byte
-	for _, entry := range entries {
-		encoded := r.list.batches[entry.batchIndex][entry.offset:]
-		checksum += encoded[0] + encoded[min(cacheLineBytes, len(encoded)-1)]
-	}
-	runtime.KeepAlive(checksum)
+}
+
+func (l *changeList) prefetchChange(number uint32) {
+	entry := l.entries[number-1]
+	encoded := l.batches[entry.batchIndex][entry.offset:]
+	prefetch.LoadSlice(encoded[:min(len(encoded), prefetchBytes)])
 }
 
 // newSortedChanges takes the changes through index of memtables, which are newest first. isSelected must
@@ -86,7 +87,8 @@ func (s *sortedChanges) sortNextRun() bool {
 	end := min(len(list.entries), s.sortedCount+maxRunLength)
 	s.collectRows(&list, s.sortedCount, end)
 	if len(s.scratchRows) > 0 {
-		heap.Push(&s.runs, s.buildRun(list))
+		s.runs = slices.Insert(s.runs, 0, s.buildRun(list))
+		s.moveFirstRun()
 	}
 	s.sortedCount = end
 	if end == len(list.entries) {
@@ -106,6 +108,7 @@ func (s *sortedChanges) sortAllRuns() {
 func (s *sortedChanges) collectRows(list *changeList, start, end int) {
 	keys, rows := s.scratchKeys[:0], s.scratchRows[:0]
 	for i := start; i < end; i++ {
+		list.prefetchChange(uint32(min(i+1+prefetchDistance, end)))
 		next := list.getChange(uint32(i + 1))
 		if next.Index > s.index || !s.isSelected(next) {
 			rows = append(rows, sorter.KeyRange{})
@@ -140,41 +143,32 @@ func (s *sortedChanges) peekKey() []byte {
 	if len(s.runs) == 0 {
 		return nil
 	}
-	return s.runs.getFirstKey(0)
+	return s.runs[0].firstKey
 }
 
 // popChange removes and returns the change at peekKey, which must not be nil.
 func (s *sortedChanges) popChange() change.Change {
 	key, newest := s.peekKey(), s.runs[0].list.getChange(s.runs[0].rows[0].entryNumber)
-	for bytes.Equal(s.peekKey(), key) {
-		if s.runs[0].rows = s.runs[0].rows[1:]; len(s.runs[0].rows) == 0 {
-			heap.Pop(&s.runs)
+	for isSameKey := true; isSameKey; isSameKey = bytes.Equal(s.peekKey(), key) {
+		if run := s.runs[0]; len(run.rows) == 1 {
+			s.runs = s.runs[1:]
 		} else {
-			s.runs[0].prefetchRows()
-			heap.Fix(&s.runs, 0)
+			run.rows = run.rows[1:]
+			run.prefetchRows()
+			s.moveFirstRun()
 		}
 	}
 	return newest
 }
 
-// runHeap is a heap.Interface of runs that are not empty, by their first key and then newest first.
-type runHeap []*sortedRun
-
-func (h *runHeap) getFirstKey(i int) []byte { return (*h)[i].getKey((*h)[i].rows[0]) }
-
-func (h *runHeap) Len() int { return len(*h) }
-
-func (h *runHeap) Less(i, j int) bool {
-	order := bytes.Compare(h.getFirstKey(i), h.getFirstKey(j))
-	return order < 0 || order == 0 && (*h)[i].rank > (*h)[j].rank
-}
-
-func (h *runHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-
-func (h *runHeap) Push(run any) { *h = append(*h, run.(*sortedRun)) }
-
-func (h *runHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+// moveFirstRun restores the order of runs after a change of the first. That takes half the comparisons of a heap.
+func (s *sortedChanges) moveFirstRun() {
+	run, others := s.runs[0], s.runs[1:]
+	run.firstKey = run.getKey(run.rows[0])
+	count := sort.Search(len(others), func(i int) bool {
+		order := bytes.Compare(run.firstKey, others[i].firstKey)
+		return order < 0 || order == 0 && run.rank > others[i].rank
+	})
+	copy(s.runs, others[:count])
+	s.runs[count] = run
 }
