@@ -207,7 +207,7 @@ func (n *Node) Run(ctx context.Context) error {
 
 // Propose appends data to the log if this member leads in term, and returns its index. It does not
 // wait for the disk, and the entry can reach StateMachine.Apply before it returns. The entry is
-// committed if Apply receives that index with that term. After any error nothing was appended.
+// committed if Apply receives that index with that term. After any error nothing was appended. It copies data.
 func (n *Node) Propose(term uint64, data []byte) (index uint64, err error) {
 	if len(data) == 0 || len(data) > MaxEntryBytes {
 		return 0, fmt.Errorf("proposal length=%d, expected 1 to %d bytes", len(data), MaxEntryBytes)

@@ -38,7 +38,9 @@ type Database struct {
 	machine    epochMachine
 	proposerID uint64
 	proposals  proposalQueue
-	watermarks watermarkQueue
+	// entryBuffer is the scratch memory of proposeEntry.
+	entryBuffer []byte
+	watermarks  watermarkQueue
 	// expireThrough is a commit index that this member applied at least retention ago.
 	expireThrough  atomic.Uint64
 	latencies      latencyEstimator

@@ -19,7 +19,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxRequestIDCount bounds the memory for request IDs. It is the retention of 670,000 IDs a second.
 	maxRequestIDCount = 64 << 20
-	entryHeaderBytes  = 32
+	// maxRetainedEntryBytes bounds the buffers that later entries reuse.
+	maxRetainedEntryBytes = 2 * targetEntryBytes
 )
 
 // proposal is the batches of one entry with the calls that wait for them.
@@ -47,6 +48,8 @@ type proposalQueue struct {
 	queued      []*proposal
 	queuedBytes int
 	proposed    map[uint64]*proposal
+	// spareBatches is an empty buffer for the next proposal.
+	spareBatches []byte
 }
 
 // CommitBatch implements write.Database.
@@ -70,7 +73,8 @@ func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(write.Reply))
 		return false
 	}
 	if len(q.queued) == 0 || len(q.queued[len(q.queued)-1].batches) >= targetEntryBytes {
-		q.queued = append(q.queued, &proposal{createdAt: time.Now()})
+		q.queued = append(q.queued, &proposal{batches: q.spareBatches, createdAt: time.Now()})
+		q.spareBatches = nil
 		watch.SendSignal(q.wakeups)
 		if len(q.queued) > 1 {
 			watch.SendSignal(q.pauseEnds)
@@ -128,8 +132,8 @@ func (q *proposalQueue) handleCommit() (isProposing bool) {
 }
 
 // startProposal moves the oldest queued proposal to the proposed ones, because it can be applied
-// before Propose returns. ok is false if none is queued.
-func (q *proposalQueue) startProposal(id uint64) (batches []byte, ok bool) {
+// before Propose returns. It appends the entry with its batches to buffer. ok is false if none is queued.
+func (q *proposalQueue) startProposal(buffer []byte, header entry) (encodedEntry []byte, ok bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.queued) == 0 {
@@ -140,9 +144,12 @@ func (q *proposalQueue) startProposal(id uint64) (batches []byte, ok bool) {
 	q.queued[0] = nil
 	q.queued = q.queued[1:]
 	q.queuedBytes -= len(next.batches)
-	q.proposed[id] = next
-	batches, next.batches = next.batches, nil
-	return batches, true
+	q.proposed[header.proposalID] = next
+	header.batches, next.batches = next.batches, nil
+	if cap(header.batches) <= maxRetainedEntryBytes {
+		q.spareBatches = header.batches[:0]
+	}
+	return header.appendTo(buffer), true
 }
 
 func (q *proposalQueue) takeProposal(id uint64) *proposal {
@@ -204,12 +211,15 @@ func (d *Database) proposeEntries(ctx context.Context) error {
 
 // proposeEntry reports whether a proposal was queued.
 func (d *Database) proposeEntry(proposalID, term uint64) bool {
-	batches, ok := d.proposals.startProposal(proposalID)
+	header := entry{proposalID: proposalID, proposerID: d.proposerID, expireThrough: freshness.CommitIndex(d.expireThrough.Load())}
+	encodedEntry, ok := d.proposals.startProposal(d.entryBuffer, header)
 	if !ok {
 		return false
 	}
-	next := entry{proposalID: proposalID, proposerID: d.proposerID, expireThrough: freshness.CommitIndex(d.expireThrough.Load()), batches: batches}
-	if _, err := d.node.Propose(term, next.appendTo(make([]byte, 0, entryHeaderBytes+len(batches)))); err != nil {
+	if cap(encodedEntry) <= maxRetainedEntryBytes {
+		d.entryBuffer = encodedEntry[:0]
+	}
+	if _, err := d.node.Propose(term, encodedEntry); err != nil {
 		rejected := d.proposals.takeProposal(proposalID)
 		d.rejectionCount.Add(float64(len(rejected.waiters)))
 		rejected.answerAll(write.VerdictRejected)

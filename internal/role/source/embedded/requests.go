@@ -21,7 +21,8 @@ const (
 	// targetPageBytes closes a page. It bounds the scan that a retry or a hash collision costs.
 	targetPageBytes = 8 << 10
 	// minDiscardCount is how many expired IDs one Apply discards, besides twice those that it added.
-	minDiscardCount = 2048
+	minDiscardCount   = 2048
+	maxSparePageCount = 16
 )
 
 // requestTable remembers the result of each request ID. IDs and results are stored in pages, which are
@@ -38,6 +39,8 @@ type requestTable struct {
 	index            requestIndex
 	// hashes is scratch memory.
 	hashes []uint32
+	// spareRecords are the empty buffers of saved pages.
+	spareRecords [][]byte
 	// idCount, which the proposer reads, includes expired IDs that are not discarded yet.
 	idCount atomic.Int64
 }
@@ -103,7 +106,11 @@ func (t *requestTable) indexID(id []byte) {
 // addRecord remembers the record of id, whose commit index is the highest so far.
 func (t *requestTable) addRecord(id []byte, record requestRecord, index freshness.CommitIndex) {
 	if t.unsavedPageCount == 0 || len(t.pages[len(t.pages)-1].records) >= targetPageBytes {
-		t.pages = append(t.pages, requestPage{})
+		var records []byte
+		if last := len(t.spareRecords) - 1; last >= 0 {
+			records, t.spareRecords = t.spareRecords[last], t.spareRecords[:last]
+		}
+		t.pages = append(t.pages, requestPage{records: records})
 		t.unsavedPageCount++
 	}
 	page := &t.pages[len(t.pages)-1]
@@ -148,6 +155,9 @@ func (t *requestTable) appendChanges(changes change.Batch, index, expiredThrough
 	savedPageCount, discardCount := len(t.pages)-t.unsavedPageCount, minDiscardCount
 	for i := savedPageCount; i < len(t.pages); i++ {
 		page := &t.pages[i]
+		if len(t.spareRecords) < maxSparePageCount && cap(page.records) <= 2*targetPageBytes {
+			t.spareRecords = append(t.spareRecords, page.records[:0])
+		}
 		changes, page.records = changes.AppendSet(index, page.getKey(), page.records), nil
 		discardCount += 2 * page.idCount
 	}
