@@ -156,8 +156,10 @@ func TestBufferedLogServesChangesAndSharesWrites(t *testing.T) {
 		require.Less(t, writeCount.Load(), int64(5))
 		require.NoError(t, history.verifyChanges(t, store, 0))
 
+		last := change.Segment{From: history.position, Through: history.position + 1}
+		last.Changes = last.Changes.AppendSet(last.Through, []byte("price:last"), nil)
+		require.NoError(t, store.ApplySegment(history.recordSegment(last)))
 		time.Sleep(options.LogWriteInterval)
-		history.applySegments(t, store, 1)
 		synctest.Wait()
 		restarted := openTestStore(t, cloneAfterCrash(disk, 100, 0))
 		defer func() { require.NoError(t, restarted.Close()) }()

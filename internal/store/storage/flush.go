@@ -29,6 +29,10 @@ func (g *generation) startBackgroundWork(segmentBytes int, isLogFileComplete boo
 		g.syncSemaphore <- struct{}{}
 		g.runInBackground(g.log.sync, g.syncSemaphore)
 	}
+	if interval := g.options.LogWriteInterval; interval > 0 && !g.isLogFlushScheduled {
+		g.isLogFlushScheduled = true
+		time.AfterFunc(interval, g.flushIdleLog)
+	}
 	isLogFull := isLogFileComplete && g.trimLog()
 	active := g.getActiveMemtable()
 	g.options.SetBulkPause(computeBulkPause(g.sublevelCount.Load(), active.byteCount, g.flushBytes))
@@ -36,6 +40,21 @@ func (g *generation) startBackgroundWork(segmentBytes int, isLogFileComplete boo
 		return g.startFlush(active)
 	}
 	return nil
+}
+
+// flushIdleLog writes the buffered records that no later segment has written.
+func (g *generation) flushIdleLog() {
+	if !g.acquire() {
+		return
+	}
+	defer g.release()
+	g.writerSemaphore <- struct{}{}
+	defer func() { <-g.writerSemaphore }()
+	if g.isLogFlushScheduled = false; g.failure.getCause() == nil {
+		if err := g.log.flush(); err != nil {
+			_ = g.failure.record(fmt.Errorf("append to the change log: %w", err))
+		}
+	}
 }
 
 // trimLog reports whether the retention needs a flush. Files are removed in the background,

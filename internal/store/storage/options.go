@@ -45,8 +45,8 @@ type Options struct {
 	TailBytes int64
 	// LogRetentionBytes is how much of the change log is kept on disk.
 	LogRetentionBytes int64
-	// LogWriteInterval is the least time between two small writes of the change log. Unless it is zero, a crash of the
-	// process can lose the segments since the last Sync, as a power loss does.
+	// LogWriteInterval is how long small segments may wait for one write of the change log. A crash of the process can
+	// lose them, as a power loss does.
 	LogWriteInterval time.Duration
 }
 
