@@ -24,20 +24,12 @@ func TestDeclareLostRefusesOnlyLostFloors(t *testing.T) {
 	c, client := startDataCluster(t, 1, writeFile(t, dataConfig))
 	ctx, cancel := context.WithTimeout(t.Context(), 4*testcluster.WaitTimeout)
 	defer cancel()
-	commitValue := func(value string) *freshpath.Session {
-		session := client.NewSession()
-		poller.WaitUntil(t, "a commit of value="+value, func() bool {
-			_, err := session.Commit(ctx, freshpath.Set(key, []byte(value)))
-			return err == nil
-		})
-		return session
-	}
 	// Each epoch must keep the gaps of the earlier ones.
 	var keptSessions, lostSessions []*freshpath.Session
 	for range 2 {
-		keptSessions = append(keptSessions, commitValue("kept"))
+		keptSessions = append(keptSessions, waitForCommittedValue(t, client, key, "kept"))
 		rollBackSource := c.copySource()
-		lostSessions = append(lostSessions, commitValue("lost"))
+		lostSessions = append(lostSessions, waitForCommittedValue(t, client, key, "lost"))
 
 		pool := redis.NewClient(&redis.Options{Addr: c.GetManifest().SelectNodes(topology.RoleCache, "")[0].RESPAddress, PoolSize: 1, MaxRetries: -1})
 		defer func() { _ = pool.Close() }()
@@ -89,4 +81,36 @@ func watchUntilInvalidFloor(ctx context.Context, session *freshpath.Session, key
 		}
 	}
 	return errors.New("the watch ended without invalid_floor")
+}
+
+func TestReplicaWithTheNewEpochMeetsNoLostFloor(t *testing.T) {
+	t.Parallel()
+	const prefix, key = "shelf:{a}:", "shelf:{a}:0"
+	c, client := startDataCluster(t, 1, writeFile(t, dataConfig))
+	require.NoError(t, client.Replicate(t.Context(), []string{prefix}))
+	waitForReplicatedValue := func(expected string) {
+		poller.WaitUntil(t, "the replica had value="+expected, func() bool {
+			previousCount := client.GetStatistics().ReplicaReadCount
+			result, err := client.NewSession().Get(t.Context(), key)
+			return err == nil && string(result.Value) == expected && client.GetStatistics().ReplicaReadCount > previousCount
+		})
+	}
+	waitForCommittedValue(t, client, key, "kept")
+	rollBackSource := c.copySource()
+	lostSession := waitForCommittedValue(t, client, key, "lost")
+	waitForReplicatedValue("lost")
+	rollBackSource()
+	waitForReplicatedValue("kept")
+	_, err := lostSession.Get(t.Context(), key)
+	require.ErrorIs(t, err, freshpath.ErrStale)
+}
+
+// waitForCommittedValue returns the new session that has written value.
+func waitForCommittedValue(t *testing.T, client *freshpath.Client, key, value string) *freshpath.Session {
+	session := client.NewSession()
+	poller.WaitUntil(t, "a commit of value="+value, func() bool {
+		_, err := session.Commit(t.Context(), freshpath.Set(key, []byte(value)))
+		return err == nil
+	})
+	return session
 }

@@ -5,10 +5,10 @@
 - **Cause:** an epoch starts above every lost index, and no cache knew the index at which the surviving history ends.
 - **Fix:** each epoch stores its gap in a private row, and the leader copies the gaps to the settings. A cache, and the source for an escalated read, refuse a floor in a gap as `invalid_floor`. So does a watch whose last watermark is in one.
   Settings arrive beside the stream, so a node whose lineage starts at an unlisted epoch refuses all earlier floors as `unavailable`. A read that has waited is checked again.
-  A Redis connection is closed after the refusal, so that a pool recovers. The clients' watches report the code even after another refusal. A Go replica is no session, and loads again. A backup carries the gaps.
+  A Redis connection is closed after the refusal, so that a pool recovers. The clients' watches report the code even after another refusal. A Go replica is no session: it loads again, and its client first refreshes the routes, which have the limit of the lost floors. A backup carries the gaps.
 - **Rejected on paper:** the gap in the lineage, which changes the stream and three stored formats. Refusing every floor below the epoch, which ends sessions that have lost nothing.
   A new `ConfigVersion`, which would replace a lost configuration that a cache has yet to bring back. The gaps spread as a new digest of the same versions instead, in up to 300 ms a hop.
-- **Tests:** `TestDeclareLostRefusesOnlyLostFloors`, `TestFloorBeforeAnEpochNeedsItsGap`, and one of each of the Python and TypeScript watches.
+- **Tests:** `TestDeclareLostRefusesOnlyLostFloors`, `TestReplicaWithTheNewEpochMeetsNoLostFloor`, `TestFloorBeforeAnEpochNeedsItsGap`, and one of each of the Python and TypeScript watches.
 - **Cost:** a few comparisons for each batch, and one for each key after an epoch. It needs cluster version 5. Floors from before an epoch are refused until the settings arrive. The leader reads one more row every 100 ms.
 - **What remains:** an old copy that has been served repeats lost indexes, which no gap can tell apart. An epoch that 681ca51c has started has no gap. A floor that has been raised since hides the lost one.
-  A Go replica or local cache that has the new rows meets a lost floor until its client has refreshed its routes.
+  A Go client's local cache that has the new rows meets a lost floor until the next refresh of the routes, within its lease. So does a replica if the describing cache lacks the gap, or if the replica is loaded just after the epoch.
