@@ -58,6 +58,8 @@ type linkShare struct {
 	peerSeenAt time.Time
 	// healedAt is the last time at which that followed a partition, and surveyedSince the start of the survey.
 	healedAt, surveyedSince time.Time
+	// lateCountSinceHealing counts the late reads that have started after healedAt.
+	lateCountSinceHealing int
 	// peers holds each that it has found.
 	peers []*routing.Peer
 	// These count the reads that have ended in the current interval.
@@ -76,7 +78,7 @@ func (s *linkShare) recordRemotePeer(peer *routing.Peer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if min(time.Since(s.peerSeenAt), time.Since(s.surveyedSince)) >= minPartitionDuration {
-		s.healedAt = time.Now()
+		s.healedAt, s.lateCountSinceHealing = time.Now(), 0
 	}
 	if s.peerSeenAt = time.Now(); !slices.Contains(s.peers, peer) {
 		s.peers = append(s.peers, peer)
@@ -89,10 +91,11 @@ func (s *linkShare) beginSurvey() {
 	s.surveyedSince = time.Now()
 }
 
+// followsPartition reports whether reads are still late just after a partition. After a stall, only earlier ones are.
 func (s *linkShare) followsPartition() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return time.Since(s.healedAt) <= maxHealedDuration
+	return time.Since(s.healedAt) <= maxHealedDuration && s.lateCountSinceHealing >= minLateCount
 }
 
 // isLinkAlive reports whether another region sends anything, also replies that are too late for a read or a survey.
@@ -116,7 +119,9 @@ func (s *linkShare) recordRead(batch *lookup.Batch, startedAt time.Time) {
 		s.meanReplyBytes += (replyBytes - s.meanReplyBytes + 7) / 8
 	}
 	if isLate {
-		s.lateCount++
+		if s.lateCount++; startedAt.After(s.healedAt) {
+			s.lateCountSinceHealing++
+		}
 	}
 	if isLate || replyBytes > 0 {
 		s.readCount++

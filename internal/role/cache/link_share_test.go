@@ -99,6 +99,18 @@ func TestBriefDelayOfRemoteReadsLimitsNoReads(t *testing.T) {
 	})
 }
 
+func TestStallOfTheOnlyRemoteCacheLimitsNoReads(t *testing.T) {
+	for _, stallDuration := range []time.Duration{1500 * time.Millisecond, 2 * time.Second} {
+		for phase := time.Duration(0); phase < shareInterval; phase += shareInterval / 4 {
+			runWithLaggingRegion(t, 100, true, func(t *testing.T, c *testCluster, link *testenv.SharedLink) {
+				time.AfterFunc(2*time.Second+phase, func() { link.StallInput(stallDuration) })
+				_, finalCount := c.offerLinkReads(8)
+				assert.Zero(t, finalCount, "stall_duration=%v phase=%v", stallDuration, phase)
+			})
+		}
+	}
+}
+
 func TestSlowReplicaLeavesClientsTheOtherRegions(t *testing.T) {
 	runWithLaggingRegion(t, 2*linkBytesPerSecond/linkReadRate, false, func(t *testing.T, c *testCluster, _ *testenv.SharedLink) {
 		_, finalCount := c.offerLinkReads(10)

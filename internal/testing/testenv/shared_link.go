@@ -34,6 +34,13 @@ func (l *SharedLink) LimitInput(env *environment.Environment, senders ...topolog
 	env.Endpoint.Network = limitedNetwork{Network: env.Endpoint.Network, link: l, senders: senders}
 }
 
+// StallInput holds all input back for duration.
+func (l *SharedLink) StallInput(duration time.Duration) {
+	for range int(duration.Seconds() * float64(l.limiter.Limit()) / linkChunkBytes) {
+		l.limiter.ReserveN(time.Now(), linkChunkBytes)
+	}
+}
+
 type limitedNetwork struct {
 	wire.Network
 	link    *SharedLink
