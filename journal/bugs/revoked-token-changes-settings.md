@@ -8,3 +8,13 @@
 - **Test:** `TestLeaderThatReachesNoOtherNodeAcceptsOnlyTheIdentity`.
 - **Cost:** while over half of those nodes are down, a change needs `--identity-dir`.
 - **What remains:** a revocation that has reached at most half of them. The command exits with 1, and lists the others. The token can also still revoke other credentials. The script `guards/revoked-token-changes-settings-remainder` shows the first.
+
+## The remainder
+
+- **Attempt:** an answer from every node. The script's change was then not stored within 60 s. But one silent node stopped every token's change, and `TestRevocationSuspendsANodeThatLacksTheCallersToken` failed. It was reverted.
+- **Two executions:** the source and the replica restart while the only cache is down, and an admin token sends a change. In A, nobody has revoked it. In B, the cache alone saved its revocation before it stopped.
+  No running node has received a different byte, and their disks are equal. The manual requires the change in A, because half of the nodes answer.
+- **Other thresholds** only move the pair: a leader that tolerates k silent nodes accepts a token whose revocation is on those k. Asking all nodes only after an outage of the source does not help, because a cut-off cache takes a revocation beside a running leader too.
+- **Revoking other credentials** has the same pair, and there A is the revocation of a leaked token during an outage.
+- **Not built:** reverting the change once the revocation arrives. Reads have been answered under it by then.
+- The revocation in B is not confirmed: its command exits with 1. This argument has had no independent check.

@@ -7,4 +7,4 @@
 - **Repeats:** 3 of 3 runs with the pause. Script: `overload/short-pause-refuses-delegated-reads`.
 - **Cause:** one interval with late reads counts as congestion in `adjustLinkShare`, and the share then stays low for `shareHoldDuration`. The test `isSmall` never holds for a stream that delivers no bytes.
 - **Fix and test:** those of [the partition in two steps](partition-in-two-steps-stops-client-failover.md). The script passed afterwards.
-- **Open:** in process, a stall of 1.5 s of the only remote cache still starts the limit, because it passes for a partition. With a `minPartitionDuration` of 3 s, the collapse ended within 30 s in 6 of 6 runs, but `TestLateRemoteReadsYieldTheLinkToTheStream` failed, so it stays at 2 s.
+- **Later:** [a stall of 1.5 s](short-stall-of-remote-cache-limits-reads.md) still passed for a partition. With a `minPartitionDuration` of 3 s, the collapse ended within 30 s in 6 of 6 runs, but `TestLateRemoteReadsYieldTheLinkToTheStream` failed, so it stays at 2 s.
