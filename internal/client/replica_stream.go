@@ -157,7 +157,10 @@ func (s *replicaStream) applyUpdate(update *rowwatch.Update, watcher *Watcher) e
 // floor, which only the routes identify.
 func (s *replicaStream) refreshRoutesAfterJump(asOf freshness.CommitIndex) {
 	hasJumped := s.loads != nil && s.lastAsOf != 0 && asOf >= s.lastAsOf+minEpochJump
-	for hasJumped && s.owner.router.RefreshRoutes(s.owner.ctx) != nil && watch.Sleep(s.owner.ctx, minWatchDelay) {
+	for hasJumped && s.owner.router.RefreshRoutes(s.owner.ctx) != nil {
+		if !watch.Sleep(s.owner.ctx, minWatchDelay) {
+			break
+		}
 	}
 	s.lastAsOf = asOf
 }
