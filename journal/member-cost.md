@@ -27,7 +27,25 @@ The *light* cluster has TLS, three regions (30, 60 and 80 ms), gateways, 300 wri
 | The leader and the distant follower sync two entries at once | 164 to 149 | 44.8, 44.8 |
 | A read index's packets replace the periodic heartbeat, and carry the history queries | 153 to 148 | 43.8, 44.0 |
 
-**The change log.** The Raft log already holds its content, so a crash of the process is now to a member's store what a power loss was. Replicas do not buffer: a source that
+Two more changes lower the cost of each write:
+
+- **Flushes** use a radix sort, keep their runs in a sorted slice in place of a heap, and prefetch. `BenchmarkApply/value=100` rose from 505 and 527 to 543 and 582 thousand rows per CPU second, and flushes took 31% less in its profile.
+- **Proposals and request pages** reuse their buffers. That was about 2% of the members in one pair of profiles, and is below the noise of their total.
+
+| all changes, three pairs, millicores | without | with |
+| --- | --- | --- |
+| Light: members | 267, 272, 278 | 228, 235, 235 |
+| Light: commit p50, ms | 48.4, 46.6, 47.1 | 47.9, 46.9, 47.4 |
+| Light: commit p99, ms | 184, 65, 65 | 181, 68, 65 |
+| Heavy: members | 460, 453, 452 | 428, 423, 424 |
+| Heavy: replicas | 160, 154, 148 | 154, 151, 144 |
+| Heavy: commit p50, ms | 108, 106, 109 | 110, 106, 110 |
+| Heavy: commit p99, ms | 244, 238, 305 | 268, 251, 317 |
+
+These ran at a load average of 60. The heavy p99 is 4 to 10% higher in each pair, and the cause is not known. On a quieter machine one pair of the first two changes had 128 and 126 ms.
+The target of 42% less is missed: members fell by 14% and 7%, and gateways not at all.
+
+**The change log.** The Raft log already holds its content, so a crash of the process may take the last 500 ms from a member's store, as a power loss could. Replicas do not buffer: a source that
 starts on old disks relies on their position. The first form left the end of a large record in the buffer, and `TestMemberStartsOnFullDisk` showed that a restart then needs space for all of it.
 
 **Shared syncs.** A commit waits only for the nearest follower. The leader needs its own copy when that follower answers, a round trip later, and the distant follower when the commit
@@ -51,3 +69,15 @@ the last commit did not need. If the nearest follower then stalls, the other's a
   gateways fell by 9 to 12%, members by 1 to 2% and caches by 0 to 3%. In the heavy one caches fell by 3%, and members showed no clear gain. Commits took 1 to 4 ms longer at the median and 6 ms at the p99. That did not pay for 200 lines.
 - **Twice the senders' pause.** Gateways fell by 5%, members not at all, and the median commit rose from 45.8 to 50.7 ms.
 - **One entry for each round trip** in place of two. Members fell by 24%, gateways by 13% and builders by 12%, and the median commit rose by 9 ms (one run, beside tests).
+- **A limit of 35 files in level 0, with tables of half the size.** A flush of the mix has four to six small files, so the limit of 20 from [disk-space](disk-space.md) seemed to start compactions early.
+  Over 150 s at a quarter of the sizes, compactions wrote 5% less, and no role's time changed.
+- **One read for all conditions of a transaction, and earlier prefetches in the row cache and the memtable.** Their shares of the profile did not move.
+
+## What stands in the way
+| item | share | why it stays |
+| --- | --- | --- |
+| The number of entries | about half of a light member | Each halving costs a quarter of a round trip or more in commit latency. |
+| The remaining syncs, with the monitor thread | 21% of a light member | The nearest follower must sync every entry. |
+| Decoding Raft messages and history tips | 6% of a light member | It needs a codec of our own, and a new frame. |
+| A replica's write of each segment, with the monitor thread | 7 to 9% of a replica | A buffer would widen the window of [this bug](bugs/idle-shard-approves-old-copy.md) to segments with changes. |
+| The history of written keys | 2% of the members, and an eighth of a cache's commits | Building it only when a stock client writes would stall that write for tens of milliseconds. |
