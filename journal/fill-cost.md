@@ -1,7 +1,7 @@
 # What a miss costs
 
 ## Which reads miss
-One cache of the fleet's shape has 3,300 requests/s of 20 stores, and memory for a quarter of them. Prices, stock and orders are complete.
+These figures are of e6f21947. One cache of the fleet's shape has 3,300 requests/s of 20 stores, and memory for a quarter of them. Prices, stock and orders are complete.
 
 | reads | share of requests | keys that miss | calls a second |
 | --- | --- | --- | --- |
@@ -30,6 +30,8 @@ Bare acknowledgements are under 1% of a replica's fill packets on loopback, and 
 | --- | --- | --- | --- |
 | A replica scales Pebble's size of a partition by a sample of 64 KiB. A scan counts to the end of a small partition, and restores the threads only for a large one. | The mix with 400,000 keys, seconds 2 to 10, one run each: transfers' share of the replicas | 10.3% | 3.5% |
 | | Requests of one cache for partitions that were too large | 117, 134 | 80, 80 |
+| A candidate that makes room for others leaves its size in its miss counter. It had been requested again at each return. | `TestPolicyRetainsTheSizesOfRemovedCandidates`: requests in 200,000 reads | 557 | 54 to 65 |
+| | Ten caches, one of them stopped at any time, one run each: such requests in 25 s | 133 | 46 |
 | A call waits up to three round trips for the one in flight, between 1 and 5 ms. It had waited 1 ms. | Slow network: context switches a second, of the cache | 1,745 | 1,565 |
 | | Of the replica | 607 | 504 |
 | | Millicores of the cache, and of the replica | 210, 46 | 209, 43 |
@@ -47,6 +49,10 @@ Most of the remaining 80 requests are the first for each partition, from which t
 ## What failed
 - **Holding the only thread between two rounds of the event loop,** so that fills, streams and timers share its wakeups. The caches' switches fell by a fifth, and their time
   by 3 and 7%, but that of the members fell as much in the same turns. The median of recommendations rose from 1.4 to 2.4 ms.
+- **One request a second for less than the table's smallest known partition.** It only spread the requests over time: 1,091 in 30 s against 1,617, and 359 in the second half against 99.
+  A growing interval would keep the small partitions of a table with large ones from being found.
+- **One search for the dataset of adjacent keys, and a lineage decoded on the stack.** Side by side, the search took 3.2% of a replica against 3.3%, and the lineage 1.6% against 1.8%.
+  Their time is in the first cache misses after a wakeup.
 
 Rejected by arithmetic:
 - **Complete partitions of recommendations in place of their entries.** The spare memory would hold 9% of them. As entries it saves 14% of their calls.
@@ -55,4 +61,3 @@ Rejected by arithmetic:
 
 ## What stands in the way
 Nearly every read of recommendations needs a call, and at 330 a second two seldom meet within a millisecond. Further gains cost latency or memory.
-The entries of views would be worth more than their reads suggest, because each hit saves a whole call. Keeping them longer would save about a twentieth of the calls.

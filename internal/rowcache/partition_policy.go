@@ -67,7 +67,11 @@ type partitionPolicy struct {
 	missCounters *[missCounterCount]missCounter
 }
 
-type missCounter struct{ fingerprint, count uint16 }
+type missCounter struct {
+	fingerprint, count uint16
+	// minBytes is that of a candidate that has made room for others. Otherwise each of its returns would cost a scan.
+	minBytes uint32
+}
 
 // RecordMiss counts a fetched key, and reports whether PlanPartitions has something to decide. mayBeComplete says that
 // the caller can load partitions of d. The caller holds the Store's lock.
@@ -94,6 +98,8 @@ func (d *Dataset) trackMissedPartition(key []byte) *trackedPartition {
 		if id.length > 0 && d.countUntrackedMiss(id) && isTrackable(key[:id.length]) &&
 			d.countCandidates() < d.store.getMaxCandidateCount() {
 			tracked = d.trackPartition(string(key[:id.length]))
+			counter, _ := d.findMissCounter(id)
+			tracked.usage.minBytes, counter.minBytes = max(minPartitionBytes, int(counter.minBytes)), 0
 		}
 	}
 	return tracked
@@ -102,18 +108,26 @@ func (d *Dataset) trackMissedPartition(key []byte) *trackedPartition {
 // HasPartitions reports whether PlanPartitions has something to review. It takes no lock.
 func (d *Dataset) HasPartitions() bool { return !d.partitions.isEmpty() }
 
-// countUntrackedMiss reports whether a prefix has had minTrackedMissCount misses.
-func (d *Dataset) countUntrackedMiss(id prefixID) bool {
+// findMissCounter returns a counter that belongs to id if it has fingerprint.
+func (d *Dataset) findMissCounter(id prefixID) (_ *missCounter, fingerprint uint16) {
 	if d.policy.missCounters == nil {
 		d.policy.missCounters = new([missCounterCount]missCounter)
 	}
 	hash := id.computeHash(d.partitions.seed)
-	counter, fingerprint := &d.policy.missCounters[hash%missCounterCount], uint16(hash>>48)
-	if counter.count > 0 && counter.fingerprint != fingerprint {
-		counter.count--
-		return false
+	return &d.policy.missCounters[hash%missCounterCount], uint16(hash >> 48)
+}
+
+// countUntrackedMiss reports whether a prefix has had minTrackedMissCount misses.
+func (d *Dataset) countUntrackedMiss(id prefixID) bool {
+	counter, fingerprint := d.findMissCounter(id)
+	if counter.fingerprint != fingerprint {
+		if counter.count > 0 {
+			counter.count--
+			return false
+		}
+		*counter = missCounter{fingerprint: fingerprint}
 	}
-	counter.fingerprint, counter.count = fingerprint, (counter.count+1)%minTrackedMissCount
+	counter.count = (counter.count + 1) % minTrackedMissCount
 	return counter.count == 0
 }
 
@@ -233,8 +247,11 @@ func (d *Dataset) reviewCandidate(tracked *trackedPartition, planned []Partition
 	case hasNewMiss && maxBytes >= usage.minBytes && d.policy.round >= usage.retryRound:
 		return append(planned, PartitionInfo{Prefix: tracked.prefix, ByteCount: maxBytes, Score: score})
 	case horizonCount < 1:
-	case d.policy.round-usage.missedRound > maxIdleRoundCount,
-		score < minIdleMemoryScore && d.countCandidates() > store.getMaxCandidateCount()/2:
+	case d.policy.round-usage.missedRound > maxIdleRoundCount:
+		d.partitions.removePartition(tracked)
+	case score < minIdleMemoryScore && d.countCandidates() > store.getMaxCandidateCount()/2:
+		counter, fingerprint := d.findMissCounter(tracked.id)
+		*counter = missCounter{fingerprint: fingerprint, minBytes: uint32(usage.minBytes)}
 		d.partitions.removePartition(tracked)
 	default:
 		d.restartMeasurement(tracked)

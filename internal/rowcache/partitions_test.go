@@ -182,6 +182,7 @@ type policyRun struct {
 	t                        *testing.T
 	rowCount                 int
 	loadCount, transferBytes int
+	requestCount             int
 }
 
 var policyValue = make([]byte, 50)
@@ -217,6 +218,7 @@ func (r *policyRun) loadPartition(info PartitionInfo) {
 	for number := 0; number < r.rowCount && transfer.Size.GetBytes() <= 2*load.Request.MaxBytes; number++ {
 		transfer.AddRow(&partition.Row{Suffix: fmt.Appendf(nil, ":%d", number), Value: policyValue, Version: 1})
 	}
+	r.requestCount++
 	if r.transferBytes += transfer.Size.GetBytes(); transfer.Size.GetBytes() > load.Request.MaxBytes {
 		transfer = &partition.Transfer{ExcessBytes: transfer.Size.GetBytes()}
 	}
@@ -244,6 +246,17 @@ func TestPolicyKeepsSparseReadsByKey(t *testing.T) {
 	require.Zero(t, r.loadCount)
 	// The scans for sizes have read under two rows for each fill.
 	require.Less(t, r.transferBytes, int(r.store.missCount)*2*75)
+}
+
+func TestPolicyRetainsTheSizesOfRemovedCandidates(t *testing.T) {
+	const storeCount = minCandidateCount + 50
+	r, random := &policyRun{Dataset: newTestDataset(t, 1<<20), t: t, rowCount: 2000}, rand.New(rand.NewPCG(1, 1))
+	drawKey := func() (int, int) { return random.IntN(storeCount), random.IntN(r.rowCount) }
+	r.readKeys(200_000, drawKey)
+	earlierCount := r.requestCount
+	r.readKeys(200_000, drawKey)
+	require.Zero(t, r.loadCount)
+	require.Less(t, r.requestCount-earlierCount, storeCount)
 }
 
 func TestPolicyKeepsPartitionsThroughBurstOfMisses(t *testing.T) {
