@@ -85,10 +85,10 @@ func (c *PartitionCopier) CopyPartition(d *Dataset, request partition.Request) (
 	transfer.Index, transfer.Lineage, transfer.BlockedViews = position, lineage, blockedViews
 	absentFrom := snapshot.AbsentFrom
 	for row := range snapshot.IterateRows {
-		if resolved := *row; !row.IsDeleted && resolved.Resolve(status.row) {
-			transfer.AddRow(&resolved)
+		if !row.IsDeleted && (status.row == nil || row.Resolve(status.row)) {
+			transfer.AddRow(row)
 		} else {
-			absentFrom = max(absentFrom, resolved.Version)
+			absentFrom = max(absentFrom, row.Version)
 		}
 	}
 	if transfer.AbsentFrom = absentFrom; transfer.Size.GetBytes() > request.MaxBytes {

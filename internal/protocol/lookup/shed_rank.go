@@ -38,7 +38,9 @@ func (f *RankFinder) AddRequest(payload []byte) (keyCount int) {
 	decoder := codec.NewDecoder(payload)
 	_, keyCount = ReadRequestHeader(&decoder)
 	for i := 0; i < keyCount && !decoder.IsMalformed(); i++ {
-		_, _ = decoder.ReadUint(), decoder.ReadUint()
+		if !decoder.SkipZeroPair() {
+			_, _ = decoder.ReadUint(), decoder.ReadUint()
+		}
 		f.AddKey(decoder.ReadBytes())
 	}
 	return keyCount

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -50,6 +51,10 @@ func (l *List) AddKey(tier int, key []byte) {
 		} else {
 			l.halveTier(last)
 		}
+	}
+	if keys := l.tiers[tier]; cap(keys)-len(keys) <= len(key) {
+		// The smaller steps of append would touch five times the final size.
+		l.tiers[tier] = slices.Grow(keys, min(len(keys), MaxKeyBytes-len(keys)))
 	}
 	l.tiers[tier] = codec.AppendBytes(l.tiers[tier], key)
 }

@@ -34,6 +34,8 @@ const (
 	minReplayBytes   = 8 << 20
 	maxLogBytes      = 256 << 20
 	writeBufferBytes = 1 << 20
+	// No restart can use a file that the commits of minFileLifetime make too old.
+	minFileLifetime = time.Second
 )
 
 func (c *Cache) getPartitionFilePath() string {
@@ -61,9 +63,20 @@ type partitionSaver struct {
 	isPrefixSaved map[string]bool
 	// replayBytes is the size of the changes that the stream has delivered since saved.
 	replayBytes int
+	// checkedPosition is that of the stream at checkedAt, which is the time of the last savePartitions or zero.
+	checkedPosition freshness.CommitIndex
+	checkedAt       time.Time
 }
 
-// savePartitions does nothing while the file is recent and lacks few of the partitions.
+// checkLifetime reports whether a file of header would last minFileLifetime, at the commit rate since the last call.
+func (s *partitionSaver) checkLifetime(header hotkeys.PartitionFileHeader) bool {
+	commitCount, elapsed := header.Position-min(s.checkedPosition, header.Position), time.Since(s.checkedAt)
+	s.checkedPosition, s.checkedAt = header.Position, time.Now()
+	usefulCount := computeLastUsefulIndex(header) - header.Position
+	return float64(commitCount)*minFileLifetime.Seconds() <= float64(usefulCount)*elapsed.Seconds()
+}
+
+// savePartitions does nothing while the file is recent and lacks few of the partitions, or a new one would soon be too old.
 func (s *partitionSaver) savePartitions(d *dataset) error {
 	if !d.usesPartitionFile() {
 		return nil
@@ -84,7 +97,7 @@ func (s *partitionSaver) savePartitions(d *dataset) error {
 	maxReplayBytes, _ := d.computeReplayLimit(s.saved)
 	isRecent := header.Position <= (s.saved.Position+computeLastUsefulIndex(s.saved))/2 &&
 		s.replayBytes <= maxReplayBytes/2
-	if header.ByteCount == 0 || isRecent && newBytes <= header.ByteCount/checkpointChangeDivisor {
+	if !s.checkLifetime(header) || header.ByteCount == 0 || isRecent && newBytes <= header.ByteCount/checkpointChangeDivisor {
 		return nil
 	}
 	s.saved, s.isPrefixSaved, s.replayBytes = header, isPrefixSaved, 0
