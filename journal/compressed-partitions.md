@@ -13,7 +13,7 @@ Clusters of one region ran side by side on four cores of a machine whose load av
 Instructions are from `valgrind --tool=cachegrind` on `BenchmarkPartitionRequest`.
 
 ## A template for each partition
-Member names and punctuation are over half of the mix's JSON values. A partition stores them once, as a list of segments, and each row has only the gaps between them.
+Member names and punctuation are about half of the mix's JSON values. A partition stores them once, as a list of segments, and each row has only the gaps between them.
 A value that lacks a segment marks it as absent, so any value is stored without loss. Each load and compaction selects the template from 16 sampled rows.
 
 | option | outcome |
@@ -55,8 +55,8 @@ Weights of 8 and 32, and a small queue of 5%, changed the calls by about one or 
 | | 2,754, 2,159 | 14,688, 11,704 | 83.4, 82.9 |
 | | 2,742, 2,619 | 19,892, 16,289 | 83.6, 82.7 |
 
-So a cache that held its partitions before sends about an eighth fewer fills, and saves 0 to 3% of the time on loopback. Six further pairs saturated the four cores, and resolve nothing:
-the new side took 1.01 to 1.11 times as long in the fleet shape with 700 clients, and 0.88 to 0.99 times in the mix.
+So a cache that held its partitions before sends about an eighth fewer fills, and saves 0 to 3% of the time on loopback. Seven further pairs saturated the four cores, and resolve nothing:
+the new side took 0.88, 1.01, 1.07 and 1.11 times as long in the fleet shape with 700 clients, and 0.88 to 0.99 times in the mix.
 
 ## Smaller changes
 | change | gain by itself |
@@ -73,7 +73,7 @@ the new side took 1.01 to 1.11 times as long in the fleet shape with 700 clients
 - **Keeping a partition down to a score of 1/12.** Small caches load and drop a partition of recommendations every 7 s or so. That ended, with equal calls and 14% more fetched keys.
 
 ## What stands in the way
-- A request of ten recommendations waits if any key misses. Halving the missed keys lowers the waiting requests only from 93% to 85%.
+- A request of ten recommendations waits if any key misses. With 40% fewer missed keys, the waiting requests fall only from 93% to 85%.
 - A third of a lookup is four dependent misses of the processor's caches. A loop for one partition that bypasses the general checks would save an estimated 2% of a cache, for a second implementation of labels.
 - Validating the inputs of cards takes 1% of a cache. A flag in each record could replace it, but every write would have to validate.
 - At 30,000 commits/s, the partition file of a cache of 40 MiB takes 1.4 to 3.6% of its time, and is usable for 4 of every 10 s.
