@@ -42,7 +42,8 @@ Two more changes lower the cost of each write:
 | Heavy: commit p50, ms | 108, 106, 109 | 110, 106, 110 |
 | Heavy: commit p99, ms | 244, 238, 305 | 268, 251, 317 |
 
-These ran at a load average of 60. The heavy p99 is 4 to 10% higher in each pair, and the cause is not known. On a quieter machine one pair of the first two changes had 128 and 126 ms.
+These ran at a load average of 60. The heavy p99 is 4 to 10% higher in each pair, and the cause is not known. With spare CPU, at 4,000 writes a second, it was 141, 133 and 139 ms without and 139, 133 and 142 with,
+at an equal median and 10 to 12% less on the members.
 The target of 42% less is missed: members fell by 14% and 7%, and gateways not at all.
 
 **The change log.** The Raft log already holds its content, so a crash of the process may take the last 500 ms from a member's store, as a power loss could. Replicas do not buffer: a source that
