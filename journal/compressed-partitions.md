@@ -10,7 +10,7 @@ Their three JSON tables took 1.27 MB of that, and from 26 stores on they did not
 
 ## Method
 Clusters of one region ran side by side on four cores of a machine whose load average was 30 to 70. CPU times there vary by about 5% between equal runs, so the counts are the better evidence.
-Instructions are from `valgrind --tool=cachegrind` on `BenchmarkPartitionRequest`.
+Instructions are from `valgrind --tool=cachegrind` on `BenchmarkPartitionRequest`, whose rows were then compressed.
 
 ## A template for each partition
 Member names and punctuation are about half of the mix's JSON values. A partition stores them once, as a list of segments, and each row has only the gaps between them.
@@ -29,6 +29,8 @@ A value that lacks a segment marks it as absent, so any value is stored without 
 | 1.6 MB, 20 stores each, one run | 1.27, 1.18 with two more | 2,813, 2,551 | 14,117, 12,561 | 88.4, 85.4 |
 
 Two earlier runs of the second row, beside a compilation, showed no gain: 91.0 and 93.3 µs, then 85.1 and 83.2.
+A row of 30 members would take an estimated 1,400 instructions to expand, so a cache compresses only once it has used half of its memory. It then copies the earlier partitions, 2 MiB in each round
+of the policy and before each load. The tables of this file were measured before that condition, on full caches.
 Transfers, the partition file and `PartitionInfo.ByteCount` keep the uncompressed form and size, so no format has changed. A client's replicas are not compressed.
 
 ## Eviction by the cost of a miss

@@ -32,6 +32,7 @@ type PartitionLoad struct {
 // BeginPartitionLoad accepts up to info.ByteCount bytes. It returns nil if the partition is complete or being loaded,
 // or if there is no memory.
 func (d *Dataset) BeginPartitionLoad(info PartitionInfo) *PartitionLoad {
+	d.compressPartitions()
 	d.store.Lock()
 	defer d.store.Unlock()
 	maxBytes := min(info.ByteCount, d.store.computePartitionRoom(), d.store.getMaxPartitionBytes())

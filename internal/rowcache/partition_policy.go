@@ -65,6 +65,7 @@ type partitionPolicy struct {
 	loadTrimIndexes map[*PartitionLoad]freshness.CommitIndex
 	// missCounters finds the prefixes that miss often. Another prefix decrements a counter, and takes it at zero.
 	missCounters *[missCounterCount]missCounter
+	compression  compressionQueue
 }
 
 type missCounter struct {
@@ -183,6 +184,7 @@ func (d *Dataset) countHorizons(tracked *trackedPartition, entryBytes float64) f
 // loaded, each with the largest size that would pay. A round changes the table's limit by at most about half, because
 // that limit sets every horizon.
 func (d *Dataset) PlanPartitions() (planned []PartitionInfo) {
+	d.compressPartitions()
 	d.store.Lock()
 	defer d.store.Unlock()
 	d.policy.round++

@@ -72,10 +72,7 @@ func NewStore(maxBytes int64) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{
-		Table: table, maxBytes: int(min(max(maxBytes, entrytable.MinBytes), entrytable.MaxBytes)),
-		allocator: partition.Allocator{CompressesValues: true},
-	}, nil
+	return &Store{Table: table, maxBytes: int(min(max(maxBytes, entrytable.MinBytes), entrytable.MaxBytes))}, nil
 }
 
 // Close frees the entries.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/rowcache/offheap"
 )
@@ -17,9 +18,9 @@ var pageBytes = os.Getpagesize()
 // Allocator supplies regions of address space whose sizes are powers of two. Only their written pages are resident.
 // It unmaps none while it is reachable, so a reader of a freed region never faults. Its zero value is ready for use.
 type Allocator struct {
-	// CompressesValues is set before use. The caller then serializes Peek, PeekAt and ApplyChange across all Rows of
-	// the Allocator, because they share peekedValue and writtenValue.
-	CompressesValues          bool
+	// CompressesValues applies to the Rows that are built or compacted later. A caller that ever sets it serializes Peek,
+	// PeekAt and ApplyChange across all Rows of the Allocator, because they share peekedValue and writtenValue.
+	CompressesValues          atomic.Bool
 	peekedValue, writtenValue []byte
 
 	mutex sync.Mutex

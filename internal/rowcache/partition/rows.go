@@ -323,11 +323,10 @@ func (r *Rows) iterateSlots(yield func(*Row) bool) {
 	}
 }
 
-// compactRecords returns a copy of r with next, which is in the stored form. It keeps the tombstones of the transaction of next: at that index, a
-// key that the transaction has yet to add is not absent.
+// compactRecords returns a copy of r with next, which is in the stored form. It keeps the tombstones of the
+// transaction of next: at that index, a key that the transaction has yet to add is not absent.
 func (r *Rows) compactRecords(next *Row) (*Rows, error) {
-	compacted := &Rows{generation: r.generation, absentFrom: r.absentFrom, prefix: r.prefix, allocator: r.allocator}
-	isOrdered := r.IsOrdered()
+	compacted, isOrdered := r.prepareCopy(), r.IsOrdered()
 	keptRows := func(yield func(*Row) bool) {
 		hasNext := true
 		for row := range r.iterateRows() {
@@ -346,20 +345,39 @@ func (r *Rows) compactRecords(next *Row) (*Rows, error) {
 			yield(next)
 		}
 	}
-	if r.allocator.CompressesValues {
-		compacted.template = selectTemplate(r.template, r.iterateSlots, 1)
+	return compacted, r.buildCopy(compacted, keptRows)
+}
+
+// Compress returns a copy that replaces r, which the caller then frees. It returns r if no better template is found, or
+// no memory.
+func (r *Rows) Compress() *Rows {
+	if compressed := r.prepareCopy(); compressed.template != r.template && r.buildCopy(compressed, r.iterateRows()) == nil {
+		return compressed
 	}
-	rows := iter.Seq[*Row](keptRows)
-	if compacted.template != r.template {
-		rows = r.template.expandRows(keptRows)
+	return r
+}
+
+// prepareCopy returns the target of buildCopy, with the template that the rows of r should have.
+func (r *Rows) prepareCopy() *Rows {
+	target := &Rows{generation: r.generation, absentFrom: r.absentFrom, prefix: r.prefix, allocator: r.allocator}
+	if r.allocator.CompressesValues.Load() {
+		target.template = selectTemplate(r.template, r.iterateSlots, 1)
+	}
+	return target
+}
+
+// buildCopy gives target rows, which are in the stored form of r.
+func (r *Rows) buildCopy(target *Rows, rows iter.Seq[*Row]) error {
+	if target.template != r.template {
+		rows = r.template.expandRows(rows)
 	}
 	var size Size
 	for row := range rows {
 		size.AddRow(row)
 	}
-	err := compacted.build(size, rows)
-	if err == nil && isOrdered {
-		compacted.BuildOrder()
+	err := target.build(size, rows)
+	if err == nil && r.IsOrdered() {
+		target.BuildOrder()
 	}
-	return compacted, err
+	return err
 }

@@ -29,7 +29,9 @@ func buildCompressedRows(t testing.TB, rowCount int, formatValue func(int) []byt
 	for number := range rowCount {
 		transfer.AddRow(&Row{Suffix: formatKey(number)[len(testPrefix):], Value: formatValue(number), Version: 1})
 	}
-	rows, err := transfer.BuildRows(&Allocator{CompressesValues: true}, testPrefix, 1)
+	allocator := new(Allocator)
+	allocator.CompressesValues.Store(true)
+	rows, err := transfer.BuildRows(allocator, testPrefix, 1)
 	require.NoError(t, err)
 	return rows, transfer
 }

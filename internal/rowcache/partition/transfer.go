@@ -113,7 +113,7 @@ func decodeRows(decoder *codec.Decoder) iter.Seq[*Row] {
 func (t *Transfer) BuildRows(allocator *Allocator, prefix string, generation uint32) (*Rows, error) {
 	rows := &Rows{generation: generation, absentFrom: t.AbsentFrom, prefix: prefix, allocator: allocator}
 	decoder := codec.NewDecoder(t.encodedRows)
-	if sampled := decoder; allocator.CompressesValues {
+	if sampled := decoder; allocator.CompressesValues.Load() {
 		rows.template = selectTemplate(template{}, decodeRows(&sampled), max(1, t.Size.recordCount/sampleCount))
 	}
 	return rows, rows.build(t.Size, decodeRows(&decoder))
