@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,23 +24,27 @@ func ReportConnectDuration(ctx context.Context, duration time.Duration) {
 }
 
 // dial ends after wire.DialTimeout, or up to StartDialTimeout if its first round trip was slow.
-func (p *Peer) dial(ctx context.Context) (*wire.Caller, error) {
+func (p *Peer) dial(ctx context.Context) (caller *wire.Caller, err error) {
 	var connectDuration atomic.Int64
 	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, connectDurationKey{}, &connectDuration))
-	defer cancel(nil)
 	timeout := wire.DialTimeout
 	if p.pool.IsStarting.Load() {
 		timeout = StartDialTimeout
 	}
-	go func() {
-		p.pool.sleepWithoutStalls(ctx, timeout)
-		if extension := min(dialRoundTripCount*time.Duration(connectDuration.Load()), StartDialTimeout) - timeout; extension > 0 {
-			p.pool.sleepWithoutStalls(ctx, extension)
-		}
-		cancel(context.DeadlineExceeded)
-	}()
-	caller, err := p.pool.endpoint.DialCaller(ctx, p.Address, p.pool.service)
-	return caller, watch.ExplainCancellation(ctx, err)
+	// The handshake's large stack ends with its goroutine, while the calling one lasts as long as the connection.
+	var handshake sync.WaitGroup
+	handshake.Go(func() {
+		defer cancel(nil)
+		caller, err = p.pool.endpoint.DialCaller(ctx, p.Address, p.pool.service)
+		err = watch.ExplainCancellation(ctx, err)
+	})
+	p.pool.sleepWithoutStalls(ctx, timeout)
+	if extension := min(dialRoundTripCount*time.Duration(connectDuration.Load()), StartDialTimeout) - timeout; extension > 0 {
+		p.pool.sleepWithoutStalls(ctx, extension)
+	}
+	cancel(context.DeadlineExceeded)
+	handshake.Wait()
+	return caller, err
 }
 
 func (p *Pool) sleepWithoutStalls(ctx context.Context, duration time.Duration) {

@@ -110,7 +110,12 @@ func (c *Caller) StartCallWithAlarm(method Kind, encode Encoder, callback Callba
 	}
 	id, err := c.startCallLocked(method, encode, call)
 	byteCount := len(c.output) - start
-	c.mutex.Unlock()
+	if method == MethodPing {
+		// A standby connection sends nothing else, and so never starts a flusher.
+		c.unlockAndTryFlush()
+	} else {
+		c.mutex.Unlock()
+	}
 	c.scheduleRequest(byteCount)
 	if method == MethodPing {
 		c.sendHeldRequests()

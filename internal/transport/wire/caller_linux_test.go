@@ -13,24 +13,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Without the option, Linux acknowledges the first input of a connection at once, and so all input after a pause.
-func TestCallerDelaysAcknowledgements(t *testing.T) {
+func dialTCPCaller(t *testing.T, handler Handler) *Caller {
 	listener, err := TCP{}.Listen(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
 	endpoint := &Endpoint{Network: TCP{}}
 	require.NoError(t, endpoint.AdoptClusterID("cluster"))
-	server, requests := NewServer(endpoint), make(chan struct{})
-	server.Handle(ServiceClient, func(ctx context.Context, conn *Conn) {
-		_, _, _ = conn.ReadFrame()
-		close(requests)
-		<-ctx.Done()
-	})
+	server := NewServer(endpoint)
+	server.Handle(ServiceClient, handler)
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() { server.Serve(t.Context(), listener) })
 	caller, err := endpoint.DialCaller(t.Context(), listener.Addr().String(), ServiceClient)
 	require.NoError(t, err)
-	defer caller.Close()
+	t.Cleanup(caller.Close)
+	return caller
+}
+
+// Without the option, Linux acknowledges the first input of a connection at once, and so all input after a pause.
+func TestCallerDelaysAcknowledgements(t *testing.T) {
+	requests := make(chan struct{})
+	caller := dialTCPCaller(t, func(ctx context.Context, conn *Conn) {
+		_, _, _ = conn.ReadFrame()
+		close(requests)
+		<-ctx.Done()
+	})
 	raw, err := caller.transport.(TCPSocket).SyscallConn()
 	require.NoError(t, err)
 	// This also sends the handshake's acknowledgement, whose timer would otherwise reset the option.
@@ -57,4 +63,13 @@ func waitForInputSilence(t *testing.T, raw syscall.RawConn) {
 		})
 		return isSilent
 	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestPingStartsNoFlusher(t *testing.T) {
+	caller := dialTCPCaller(t, serveTestCalls)
+	_, err := caller.Call(t.Context(), MethodPing, nil)
+	require.NoError(t, err)
+	caller.mutex.Lock()
+	defer caller.mutex.Unlock()
+	require.Nil(t, caller.flushRequests)
 }
