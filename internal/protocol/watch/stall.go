@@ -108,14 +108,29 @@ func (m *StallMonitor) scheduleProbe(previous *time.Time) {
 		// A timer starts this goroutine at the head of a run queue, and a reply wakes its reader at the tail.
 		m.queuedAt.Store(new(time.Now()))
 		runtime.Gosched()
-		wait := int64(time.Since(*m.queuedAt.Swap(nil)))
-		m.queueDelay.Store(min(wait, maxQueueGrowth*m.lastWait.Swap(wait)))
+		m.RecordQueueWait(time.Since(*m.queuedAt.Swap(nil)))
 		if m.RecordWakeup(time.Since(*dueAt)); m.idleCount.Add(1) < idleProbeCount {
 			m.scheduleProbe(dueAt)
 		} else {
 			m.probeDueAt.Store(nil)
 		}
 	})
+}
+
+// RecordQueueWait takes the time for which a goroutine was runnable.
+func (m *StallMonitor) RecordQueueWait(wait time.Duration) {
+	m.queueDelay.Store(min(int64(wait), maxQueueGrowth*m.lastWait.Swap(int64(wait))))
+}
+
+// GetQueueDelay returns how long goroutines keep waiting for a processor, or zero if that is less than MinStall.
+func (m *StallMonitor) GetQueueDelay() time.Duration {
+	if m == nil {
+		return 0
+	}
+	if delay := time.Duration(m.queueDelay.Load()); delay >= MinStall {
+		return delay
+	}
+	return 0
 }
 
 // IsQueueLongerThan reports whether goroutines keep waiting over limit for a processor. The probe must be running.

@@ -37,7 +37,11 @@ func Connect(ctx context.Context, socket net.Conn, address string, config *tls.C
 		secrets.config.ServerName, _, _ = net.SplitHostPort(address)
 	}
 	c.session.tls = tls.Client(c.session, secrets.config)
-	if err := c.runHandshake(ctx); err != nil {
+	// The key exchange needs a large stack, which the caller would keep with the connection until several collections
+	// have shrunk it.
+	handshakeErrors := make(chan error)
+	go func() { handshakeErrors <- c.runHandshake(ctx) }()
+	if err := <-handshakeErrors; err != nil {
 		return nil, err
 	}
 	// Session tickets follow the handshake, and only crypto/tls can store them.

@@ -18,7 +18,19 @@ const (
 	// StallDuration is how late a timer fires after a stall of this process. Replies may then be waiting in
 	// the socket, so the peer gets as long again before it is blamed.
 	StallDuration = 5 * time.Millisecond
+	// A request and its reply pass this process's run queue ownQueueCount times.
+	ownQueueCount = 3
+	maxOwnDelay   = 200 * time.Millisecond
 )
+
+// estimateOwnDelay returns the part of a paced client's next read that it will spend in this process. Alarms within
+// that time would take processor time from the replies, and blame no peer (journal/starved-client.md).
+func (c *Caller) estimateOwnDelay() time.Duration {
+	if c.pacer == nil {
+		return 0
+	}
+	return min(ownQueueCount*c.stalls.GetQueueDelay(), maxOwnDelay)
+}
 
 func (c *Caller) setAlarmTimerLocked(alarmAt time.Duration) {
 	c.nextAlarmAt = alarmAt

@@ -127,7 +127,8 @@ func (c *Caller) sendHeldRequests() {
 	hasOnlyReads := len(c.output) == 0
 	c.startQueuedReadsLocked()
 	// A read that has the connection to itself has no other with which to share a write call.
-	if hasOnlyReads && c.unansweredCount == 1 {
+	// Nor has a client's first ping, whose flusher would last as long as the connection.
+	if c.unansweredCount == 1 && (hasOnlyReads || c.pacer != nil) {
 		c.unlockAndTryFlush()
 	} else {
 		c.unlockAndRequestFlush()

@@ -9,7 +9,8 @@ import (
 type ReadRequest struct {
 	Payload  []byte
 	Callback Callback
-	// AlarmDelay, unless it is zero, is how long after it is sent the Callback gets ErrOverdue.
+	// AlarmDelay, unless it is zero, is how long after it is sent the Callback gets ErrOverdue. A client that is
+	// short of processor time adds up to maxOwnDelay.
 	AlarmDelay time.Duration
 	// PostponeAlarm, if set, runs under the connection's lock when the alarm is due. A positive result delays it.
 	PostponeAlarm func() time.Duration
@@ -47,13 +48,13 @@ func (c *Caller) startQueuedReadsLocked() {
 	if oldest == nil {
 		return
 	}
-	now := c.appendSendTimeLocked()
+	now, ownDelay := c.appendSendTimeLocked(), c.estimateOwnDelay()
 	for oldest != nil {
 		request := oldest
 		oldest, request.next = request.next, nil
 		call := openCall{callback: request.Callback, postponeAlarm: request.PostponeAlarm, sentAt: now}
 		if request.AlarmDelay > 0 {
-			call.alarmAt = now + request.AlarmDelay
+			call.alarmAt = now + request.AlarmDelay + ownDelay
 		}
 		if _, err := c.startCallLocked(MethodRead, EncodeBytes(request.Payload), call); err != nil {
 			request.Callback(nil, err)
