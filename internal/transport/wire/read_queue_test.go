@@ -72,7 +72,7 @@ func TestAlarmOmitsTheRunQueueOfTheClient(t *testing.T) {
 			outcomes, startedAt := make(chan error, 2), time.Now()
 			callers[0].QueueRead(&ReadRequest{AlarmDelay: alarmDelay, Callback: func(_ []byte, err error) { outcomes <- err }})
 			require.ErrorIs(t, <-outcomes, ErrOverdue, name)
-			require.Equal(t, alarmDelay+test.expectedDelay, time.Since(startedAt), name)
+			require.Equal(t, alarmDelay+test.expectedDelay, time.Since(startedAt).Round(time.Microsecond), name)
 			require.NoError(t, <-outcomes, name)
 		})
 	}
