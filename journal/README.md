@@ -160,6 +160,13 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [huge-pages](huge-pages.md): Huge pages for the heap raised the p99, and were removed.
 - [time-on-one-machine](time-on-one-machine.md): Where a request's time goes, beside the least that it could need.
 - [scheduler-threads](scheduler-threads.md): The supervisor divides a machine's cores among its nodes.
+- [coalescing-by-rate](coalescing-by-rate.md): A cache's coalescing interval follows its rate, and what else gained nothing.
+- [compressed-partitions](compressed-partitions.md): A full cache stores JSON rows without their shared text.
+- [fill-cost](fill-cost.md): Which reads miss, and why only fewer calls make fills cheaper.
+- [member-cost](member-cost.md): Members share syncs, and why direct I/O and timed frames failed.
+- [stream-costs](stream-costs.md): A window without pointers, and the periodic work of nodes.
+- [packets-by-kind](packets-by-kind.md): What the packets of a request are, and which could be removed.
+- [starved-client](starved-client.md): A client's cost for each read and connection, in health and in an overload.
 - [cost-of-bug-fixes](cost-of-bug-fixes.md): What the fixes in `bugs` cost in speed.
 
 ## Fleets
@@ -169,6 +176,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [fleet-on-one-machine](fleet-on-one-machine.md): 841 nodes on 32 cores need priorities, so that gateways do not lag first.
 - [small-fleet](small-fleet.md): On real machines, starved clients, handshakes and abandoned retries failed first.
 - [full-fleet](full-fleet.md): Where the time goes on 821 nodes, and how one shard collapsed.
+- [fleet-through-failures](fleet-through-failures.md): 821 nodes at 2 M requests/s, through the brief's failures.
 - [capacity-extrapolation](capacity-extrapolation.md): The first limits at a billion keys, and at ten times the traffic.
 
 ## Testing and audits

@@ -37,7 +37,7 @@ var nextReleaseEdits = [][3]string{
 
 	// A new cluster version gates a checksum in each Raft entry, and a new format of the settings.
 	{"protocol/version/version.go", `// end follows`, "Next\n$0"},
-	{"role/source/embedded/proposer.go", `d\.node\.Propose\(term, (next\.appendTo\(.*\))\);`,
+	{"role/source/embedded/proposer.go", `d\.node\.Propose\(term, (encodedEntry)\);`,
 		`d.node.Propose(term, d.addChecksum($1));`},
 	{"role/source/embedded/entry.go", `import \(`, `$0
 		"hash/crc32"
