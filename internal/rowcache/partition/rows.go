@@ -217,7 +217,9 @@ func (r *Rows) peekAt(hash uint64, position int, suffix []byte, entry *entrytabl
 	}
 	validFrom, isDeleted, isCompressed := decodeVersion(version, value)
 	if isCompressed {
+		// Beside a write, the expansion can exceed maxValueBytes. A copyValue would then pin it in the entry table.
 		value = r.template.expandValue(value, buffer)
+		value = value[:min(len(value), maxValueBytes)]
 	}
 	entry.Value, entry.ValidFrom, entry.Found = value, validFrom, !isDeleted
 	entry.Generation, entry.AsOf, entry.Moment = r.generation, 0, freshness.UnknownMoment

@@ -144,6 +144,24 @@ func TestConcurrentReadersSeeWholeCompressedValues(t *testing.T) {
 	readers.Wait()
 }
 
+// The record has the length of the previous value and the bytes of the next, as a reader beside a write can see it.
+func TestTornValueStaysBelowPinnedSize(t *testing.T) {
+	var current atomic.Pointer[Rows]
+	rows, _ := buildCompressedRows(t, 100, formatOrder)
+	current.Store(rows)
+	value, key := formatOrder(0), formatKey(0)
+	applyChange(t, &current, 0, 2, append(value, make([]byte, maxValueBytes-len(value))...))
+	rows = current.Load()
+	var stored Row
+	position, _ := rows.findRecord(entrytable.ComputeHash(key), key[len(testPrefix):], &stored)
+	require.True(t, stored.isCompressed)
+	stored.Value = stored.Value[:len(stored.Value)+1]
+	stored.encodeRecord(rows.bytes[getOffset(rows.slots[position]):][:stored.computeRecordBytes()])
+	var entry entrytable.Entry
+	require.True(t, getEntry(rows, key, &entry))
+	require.Less(t, len(entry.Value), entrytable.MinPinnedBytes)
+}
+
 func FuzzTemplateIsLossless(f *testing.F) {
 	wide := []byte("{" + strings.Repeat(`"`+strings.Repeat("n", 300)+`":1,`, 80) + "}")
 	for _, sample := range [][]byte{formatOrder(1), formatProfile(1), wide, []byte(`["\"",{"a\\":"\`), []byte("[\x00\x00]")} {
