@@ -40,6 +40,46 @@ An overloaded cache with many small clients answers after up to 110 ms, where it
 A cache that is overloaded needs 10 s to accept 1,000 new clients.
 
 ## What remains
-After the first failure, goodput stays at a third to two thirds for 10 s or more, also at a share at which another run served the whole load. These clients had no standby connections yet; that cause was not isolated.
+After the first failure, goodput stays at a third to two thirds for 10 s or more, also at a share at which another run served the whole load. These clients had no standby connections yet. The next section counts the attempts; no change of the client has ended that state.
 
 Tests: TestPausesProlongNoOverloadIfRefusalsSaveLittle, TestCostlyLookupsGetNoAllowance and TestBacklogSpacesHandshakes.
+
+## Attempts by kind, and changes that were not kept
+A temporary build counted the attempts of 300 clients at 6,000 reads/s, on the same six caches and four cores of a busy host (model-labelled).
+It opened standby connections at once, except in the first column. All caches had the same share, with a period of 60 ms.
+Each column is one window of 3 s, in attempts per 100 reads.
+
+| kind | young clients, collapse at 8% | standby, no shedding at 9% | standby, first shedding at 11% | standby, 9 s later |
+| --- | --- | --- | --- | --- |
+| free failover of a shed read | 67 | 0 | 4 | 0 |
+| charged retry of a shed read | 41 | 0 | 26 | 14 |
+| failover from a failed or silent peer | 13 | 0.2 | 1 | 0 |
+| hedge | 3 | 12 | 9 | 0 |
+| ping | 8 | 7 | 17 | 3 |
+| probe of `confirmState` | 5 | 4 | 5 | 6 |
+| dial | 2 | 0 | 0 | 0 |
+| first attempt moved by `divertExcess` | 2 | 11 | 24 | 0 |
+| first attempt moved by an ejection | 7 | 0.1 | 1 | 0 |
+| refused by the throttle, unsent | 13 | 0 | 1 | 11 |
+
+`divertsRead` moved at most 0.1%, so this experiment does not show what it does on machines that pause independently.
+
+- Young clients more than double the load with repeated shed reads. The likely cause is that a peer without a report counts as having spare capacity.
+- With standby connections no kind dominates. The charged retries last longest: a report of shedding blocks them for 1 s, and a small client renews it only every 3 s.
+- The same gap lets a report decay by 60 of 128 steps, so equally loaded regions exchange 4 to 24% of their reads.
+- Probes cost one request for each standby connection in 3 s. By calculation that is 20% of the reads at the fleet's 3.3 requests/s a connection.
+
+Share of fresh reads in alternating runs of 12 s with standby connections, with 3% of the time for 3 s and then 6%:
+
+| variant | fresh | unchanged, same rounds |
+| --- | --- | --- |
+| A: a remote peer's excess does not decay, and counts `foreignReadCost` times | 96.7, 90.8, 98.9, 97.8, 98.8, 72.6% | 92.5, 100, (83.0 beside a compiler), 98.9, 100, 98.4% |
+| A, and only sampled pings of a node with an excess | 100, 99.4, 95.1% | 96.0, 95.9, 93.7% |
+| no `divertExcess` (a bound, not a candidate) | 98.9, 97.0, 98.8% | the same |
+| no pings (a bound, not a candidate) | 98.9, 100, 95.7% | the same |
+
+A ended the exchange of reads once the caches shed (0 against 4 to 15%), but it was worse in four of five undisturbed pairs. With one region at 1.5%, both versions served 100% (one run each).
+The gain of the second row may thus be noise, or that of the fewer pings, which were not measured alone.
+Single runs at a constant share were no better with fewer retries of shed reads: 73% with retries blocked for `stateLifetime`, and 77% with none, against 85%.
+The throttle then refused 17 to 24% of the reads, so it should be examined together with them. The unchanged client itself varied from 85 to 100% at one setting, so a gain of a few points needs a quiet host.
+The caches used half to four fifths of their share in the runs in which that was measured, so on four cores the pauses and the scheduler may limit them as much as their work does.
