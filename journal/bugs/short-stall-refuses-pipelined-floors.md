@@ -7,3 +7,5 @@
 - **Test:** `TestPipelinedFloorOutlastsShortStallOfAnotherShard` in `internal/role/cache`.
 - **Cost:** in the first 2 s after only the owner is cut off, the replies behind such a read wait up to 2 s instead of 450 ms. A pipelined read whose floor the owner refuses is forwarded twice.
 - **Still open:** a cache that is itself stalled refuses the read whatever waits behind it, also if that is no hit. The front end passes on only that a command waits. The script now shows that case.
+- **The script** made one step, and missed in three runs in a row. In 14 of 40 steps on eight clusters, the reads were answered 1 s after the moment of their refusal, presumably by the cache's peer.
+  It now makes up to ten steps.
