@@ -6,7 +6,7 @@
 Do 821 nodes serve 2 M requests and 30,000 writes a second to 3,000 default TLS clients, 99.99% fresh, in health, through the failure scenarios, the loss of a region and a rolling restart?
 At which rate do they stop, where does their time go, and why are the slowest machines the slowest?
 
-**The answer is no.** They were fully fresh at 1.0 M requests/s. From 1.5 M, and after the loss of a region, one shard of twenty collapsed and did not recover.
+**The answer was no;** [a later run](fleet-through-failures.md) has another. They were fully fresh at 1.0 M requests/s. From 1.5 M, and after the loss of a region, one shard of twenty collapsed and did not recover.
 
 ## Method
 The commit was 2b4c21d8. 5 source members, 6 gateways, 180 replicas, 30 builders and 600 caches ran on 281 virtual machines with 1,206 cores, and 3,000 clients on 120 more with 720.
@@ -53,7 +53,7 @@ The slowest reads at 1.0 M/s were those of slow machines, and not of more work. 
 | The slowest tenth | 7.9 ms | 30% | 4,690 | 12% |
 
 ## The collapse
-The shares of fresh reads are in [the manual](../docs/evidence/failures.md#on-many-machines). In run 1, each of the other 19 shards served its 100,000 requests/s at 2.0 M/s, and their caches refused at most 163 keys a second.
+The shares of fresh reads are [below](#results). In run 1, each of the other 19 shards served its 100,000 requests/s at 2.0 M/s, and their caches refused at most 163 keys a second.
 The failed shard had no more load than they. Two of its nine machines had 28 and 38% withheld.
 
 | seconds after the step to 1.5 M/s | each cache machine of that shard |
@@ -75,3 +75,35 @@ The caches cannot see that queue. [The changes to the client](small-fleet.md#one
 - **Packets.** Sending takes three to four times the time of computing. At 1.0 M/s the cache machines handled 14 segments a request, and at 2.0 M/s 11, the network's own included.
   Their count at no reads was not measured. A connection carries about 4 requests a second at 2 M/s, so nothing is batched. Fewer and larger caches, or fewer clients, [batch](../docs/evidence/performance.md#goodput-per-core).
 - **Coordination** in a rolling restart: shards could advance independently, instead of in groups. Three regions would take about 8 minutes, by arithmetic; the run ended in the second.
+
+## Results
+Requests that a starved generator dropped count as not fresh, and **bold** marks a missed target.
+
+### Capacity in health
+
+The target is 99.99% fresh at 2 M requests/s. Each step lasted 12 to 35 s. The checker found no violation in this run's 1.74 billion answers.
+
+| requests/s | fresh | p50 | p99 |
+| --- | --- | --- | --- |
+| 1.0 M | 100% | 6.3 ms | 135 ms |
+| 1.5 M | **97.0%**: one shard of twenty collapsed | 13 ms | 2.5 s |
+| 2.0 M | **94.2%** | 20 ms | 2.0 s |
+| 2.5 M | 93.9% | 38 ms | 2.0 s |
+| 3.0 M | 79.0% | 774 ms | 3.4 s |
+
+### Faults
+
+The fleet got 1.0 M requests a second, half of the target. **This run has no verdict,** because it ended before its check did. Escalations peaked at 45,139 in a second, under the cap of 50,000.
+
+| fault | target | measured |
+| --- | --- | --- |
+| None, while the rate rose to 1.0 M/s | 99.99% fresh | 100% for 105 s, and **99.47%** for 15 s in which several machines lost half of their time |
+| All replicas 60 s behind | 99.99% | **99.975%**, at a p99 of 79 ms |
+| 300 ms of skew, both ways | 99.99% | 99.999% |
+| The source down for 20 s | Stock stays fresh | 99.998% |
+| | 99.9% fresh 1 s after its first watermark | **99.3%**, then 99.8%, then 99.97% |
+| A region lost, whose clients move | 99.9% from 2 s afterwards | **95.6%**: one shard collapsed, and did not recover |
+| A rolling restart | 99.99% | **95.5%**, with that shard still down |
+
+[One shard](small-fleet.md#third-question) at its full 100,000 requests/s was 99.998% fresh through a lag, stalled machines, the loss of a region and a rolling restart.
+[An earlier release](figures-4746816b/failures.md) was measured through more faults, with fewer clients and on other machines. It was fully fresh up to 810,000 requests/s, and 98.5% fresh at 2 M with clients routed by store.
