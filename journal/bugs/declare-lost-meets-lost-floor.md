@@ -8,6 +8,9 @@
   A Redis connection is closed after the refusal, so that a pool recovers. The clients' watches report the code even after another refusal. A Go replica is no session: it loads again, and its client first refreshes the routes, which have the limit of the lost floors. A backup carries the gaps.
 - **Rejected on paper:** the gap in the lineage, which changes the stream and three stored formats. Refusing every floor below the epoch, which ends sessions that have lost nothing.
   A new `ConfigVersion`, which would replace a lost configuration that a cache has yet to bring back. The gaps spread as a new digest of the same versions instead, in up to 300 ms a hop.
+- **A regression of the fix,** found by an independent test (model-labelled): a cache judged the floors after it had raised them to the floor of a restore.
+  So a restored cluster refused every read until the settings listed the epoch: for 0.9 s after `declare-lost`, and for 0.3 s at a finalization. After a repeated restore, that also hid a lost floor.
+  The cache now judges the caller's floors first (`TestEpochJudgesTheFloorThatTheCallerSent`).
 - **Tests:** `TestDeclareLostRefusesOnlyLostFloors`, `TestReplicaWithTheNewEpochMeetsNoLostFloor`, `TestFloorBeforeAnEpochNeedsItsGap`, and one of each of the Python and TypeScript watches.
 - **Cost:** a few comparisons for each batch, and one for each key after an epoch. It needs cluster version 5. Floors from before an epoch are refused until the settings arrive. The leader reads one more row every 100 ms.
 - **What remains:** an old copy that has been served repeats lost indexes, which no gap can tell apart. An epoch that 681ca51c has started has no gap. A floor that has been raised since hides the lost one.

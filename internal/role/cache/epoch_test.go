@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
@@ -27,5 +28,29 @@ func TestAnswerIsNotValidBeforeItsEpoch(t *testing.T) {
 		d.rows.StartGeneration(epochStart)
 		actual := c.requireFresh(0, "price:a", 0)
 		assert.Equal(t, [2]freshness.CommitIndex{version, epochStart}, [2]freshness.CommitIndex{actual.Version, actual.ValidFrom}, "the cache")
+	})
+}
+
+func TestEpochJudgesTheFloorThatTheCallerSent(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		commitValue := func(value string) freshness.CommitIndex { return c.model.commitWrite("price:a", value) }
+		setRestore := func(restore config.Restore) {
+			next := parseConfig(t, "")
+			next.Restore = restore
+			c.caches[0].env.Config.Store(next)
+			time.Sleep(settleDelay)
+		}
+		keptIndex, lostIndex, epochStart := commitValue("kept"), commitValue("lost"), commitValue("new")
+
+		setRestore(config.Restore{Floor: keptIndex})
+		lineage := freshness.Lineage{{Index: epochStart, ID: freshness.InitialLineageID}}
+		c.setLineage(lineage)
+		c.caches[0].layout.Load().getBaseDataset().rows.Tracker.SetLineage(lineage)
+		assert.Equal(t, lookup.StateAnswered, c.readKey(0, "price:a", 0).State, "floor=0 before the settings list the epoch")
+		assert.Equal(t, lookup.StateRefused, c.readKey(0, "price:a", lostIndex).State, "a floor before the unlisted epoch")
+
+		setRestore(config.Restore{Floor: commitValue("restored again"), EpochGaps: config.IndexGaps{{After: keptIndex, Before: epochStart}}})
+		assert.Equal(t, lookup.StateAnswered, c.readKey(0, "price:a", keptIndex).State, "a kept floor below Restore.Floor")
+		assert.Equal(t, lookup.CodeInvalidFloor, c.readKey(0, "price:a", lostIndex).Code, "a lost floor below Restore.Floor")
 	})
 }

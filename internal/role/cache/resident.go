@@ -36,7 +36,6 @@ func (c *Cache) ReadResident(batch *lookup.Batch) (isComplete bool) {
 	}
 	c.env.Freezes.WaitForEarlierHeartbeats(batch.ArrivedAt)
 	current := c.layout.Load()
-	hidePartialRestore(current.config.Restore, batch)
 	c.hideEarlierEpochs(current, batch)
 	if batch.IsPinned {
 		// Earlier versions are in the window, which needs the lock.

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 )
@@ -26,12 +27,16 @@ func hidePartialRestore(restore config.Restore, batch *lookup.Batch) {
 
 // hideEarlierEpochs keeps batch from being answered at an index before the source's epoch, which starts the lineage of
 // the base tables. The stream of a view does not reset while its builders are down, so it can still have lost rows.
+// It includes hidePartialRestore, because the gaps of both apply to the caller's floors, before either raises them.
 func (c *Cache) hideEarlierEpochs(l *layout, batch *lookup.Batch) {
-	if l.config.Postgres != nil {
-		return
+	var lineage freshness.Lineage
+	if l.config.Postgres == nil {
+		lineage = l.getBaseDataset().rows.Tracker.GetLineage()
 	}
-	lineage := l.getBaseDataset().rows.Tracker.GetLineage()
-	serving.NewEpochs(l.config, lineage, &c.env.Endpoint.ClusterVersion).RefuseLostFloors(batch)
+	if !l.config.Restore.IsRunning {
+		serving.NewEpochs(l.config, lineage, &c.env.Endpoint.ClusterVersion).RefuseLostFloors(batch)
+	}
+	hidePartialRestore(l.config.Restore, batch)
 	for i, floor := 0, lineage.GetStart(); floor != 0 && i < len(batch.Items); i++ {
 		batch.Items[i].Floor = max(batch.Items[i].Floor, floor)
 	}
