@@ -80,6 +80,36 @@ One region had 25,000 requests/s from one client, and 15,000 writes/s.
 | Checkpoints and flushes | 2 | 8 | 9 | 1 |
 | The rest | 3 | 3 | 3 | 1 |
 
+### 885d27b4 against 681ca51c
+Three unprofiled pairs of the whole mix had suggested that caches and replicas were 5% slower than the release. Profiles do not confirm that for caches. These are the shape of
+`scripts/measure-mix FRESHPATH 100000 30000` on 12 cores, each version with its own generator, under `perf record -C -F 999 -g` from second 6 to 14. Runs were interleaved.
+
+| µs a request | 681ca51c, four runs | 885d27b4, five runs |
+| --- | --- | --- |
+| Requests/s per core | 22,984, 27,697, 24,624, 25,150 | 25,814, 25,538, 25,385, 27,431, 24,247 |
+| Caches | 18.7 (16.8 to 20.1) | 18.1 (17.5 to 19.1) |
+| - Expanding and compressing rows | 0 | 0.46 |
+| - Evicting pages | 0.16 | 0.23 |
+| - Fills | 3.39 | 3.19 |
+| - The collector's marking | 0.40 | 0.22 |
+| - Adding to the window | 0.23 | 0.12 |
+| Replicas | 8.5 (8.1 to 9.1) | 8.8 (8.2 to 9.7) |
+| - Compactions | 0 | 0.63 |
+| - Reads that miss the row cache | 0.01 | 0.34 |
+| - Scans of partitions | 0.90 | 0.62 |
+| - Publishing | 0.66 | 0.50 |
+| Members | 5.9 | 5.8 |
+| - Compactions | 0.09 | 0.42 |
+| Builders | 6.0 | 5.4 |
+
+Equal runs differ by up to a fifth, so the totals resolve no difference. The components show what was added:
+- **Compression** costs 2.5% of a cache here, and fills fell by about half of that, which is within the noise. It stays for the fleet's [small caches](compressed-partitions.md).
+- **Compactions** cost 1 µs more. The likely cause is the lower limits of [disk-space](disk-space.md), which were not varied alone. The release's replicas compact nothing within these seconds, so the steady cost is unknown.
+- **The row cache** gave 16 MiB to the tail, to keep `storage.cache_memory`, and the mix's rows had just fitted. One run with `403MiB` took the misses back to 0.02 µs.
+
+**Not kept:** admitting large written rows up to 16 MiB below the row cache's limit, in place of seven eighths. In three runs the misses took no time, but applying rose from 0.49 to 0.66 µs, mostly by page faults.
+With 1.5 M keys the misses took 2.9, 2.7 and 2.3 µs without it and 3.0, 2.4 and 2.6 with it. So it gains only at about this script's size.
+
 ## The change
 A cache restored all its threads for a second at every checkpoint, even with nothing to save, and its partition file made several times its size in garbage.
 It now restores them only for large work, and reuses two buffers. In the mix's profile, checkpoints fell from 2.4% of a cache to 1.0%, and the collector from 7.6% to 3.3%.
