@@ -46,7 +46,7 @@ These ran at a load average of 60. The heavy p99 is 4 to 10% higher in each pair
 at an equal median and 10 to 12% less on the members.
 The target of 42% less is missed: members fell by 14% and 7%, and gateways not at all.
 
-**The change log.** The Raft log already holds its content, so a crash of the process may take the last 500 ms from a member's store, as a power loss could. Replicas do not buffer: a source that
+**The change log's buffer was [removed](bugs/stale-export-lacks-last-write.md)** after these runs. The Raft log already holds its content, so a crash of the process could take the last 500 ms from a member's store, as a power loss could. Replicas never buffered: a source that
 starts on old disks relies on their position. The first form left the end of a large record in the buffer, and `TestMemberStartsOnFullDisk` showed that a restart then needs space for all of it.
 
 **Shared syncs.** A commit waits only for the nearest follower. The leader needs its own copy when that follower answers, a round trip later, and the distant follower when the commit

@@ -75,11 +75,7 @@ func (w *randomWorkload) requireRecovered(t require.TestingT, store *Store, dura
 
 // TestCrashRecovery crashes before a random file operation, which can be one of a flush, a
 // compaction, a reset, a recovery or Close. The lost indexes then get other changes.
-func TestCrashRecovery(t *testing.T) { checkCrashRecovery(t, 0) }
-
-func TestCrashRecoveryWithBufferedLog(t *testing.T) { checkCrashRecovery(t, time.Hour) }
-
-func checkCrashRecovery(t *testing.T, logWriteInterval time.Duration) {
+func TestCrashRecovery(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		seed := rapid.Uint64().Draw(t, "seed")
 		workload, disk := newRandomWorkload(seed), crashfs.New()
@@ -94,7 +90,7 @@ func checkCrashRecovery(t *testing.T, logWriteInterval time.Duration) {
 				crashedDisk.Store(cloneAfterCrash(disk, keptPercent, seed))
 			}
 			workload.durablePosition.Store(recoveredDurablePosition)
-			options := buildTestOptions(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			store := openTestStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				mutex.Lock()
 				defer mutex.Unlock()
 				if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -104,9 +100,6 @@ func checkCrashRecovery(t *testing.T, logWriteInterval time.Duration) {
 				}
 				return nil
 			})))
-			options.LogWriteInterval = logWriteInterval
-			store, err := Open(options)
-			require.NoError(t, err)
 			// A crash during this recovery can fall back further, but into the same history.
 			workload.requireRecovered(t, store, recoveredDurablePosition)
 			for stepCount := workload.random.IntN(300); stepCount > 0 && crashedDisk.Load() == nil; stepCount-- {
@@ -135,35 +128,6 @@ func TestProcessCrashKeepsEveryChange(t *testing.T) {
 		require.Equal(t, history.position, restarted.GetPosition())
 		history.requireState(t, restarted)
 		require.NoError(t, history.verifyChanges(t, restarted, 0))
-	})
-}
-
-func TestBufferedLogServesChangesAndSharesWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var writeCount atomic.Int64
-		disk, history := crashfs.New(), newModel(1)
-		options := buildTestOptions(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "/log/") {
-				writeCount.Add(1)
-			}
-			return nil
-		})))
-		options.LogWriteInterval, options.LogRetentionBytes = time.Second, 64<<20
-		store, err := Open(options)
-		require.NoError(t, err)
-		defer func() { require.NoError(t, store.Close()) }()
-		history.applySegments(t, store, 80)
-		require.Less(t, writeCount.Load(), int64(5))
-		require.NoError(t, history.verifyChanges(t, store, 0))
-
-		last := change.Segment{From: history.position, Through: history.position + 1}
-		last.Changes = last.Changes.AppendSet(last.Through, []byte("price:last"), nil)
-		require.NoError(t, store.ApplySegment(history.recordSegment(last)))
-		time.Sleep(options.LogWriteInterval)
-		synctest.Wait()
-		restarted := openTestStore(t, cloneAfterCrash(disk, 100, 0))
-		defer func() { require.NoError(t, restarted.Close()) }()
-		require.Equal(t, history.position, restarted.GetPosition())
 	})
 }
 

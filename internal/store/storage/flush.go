@@ -29,10 +29,6 @@ func (g *generation) startBackgroundWork(segmentBytes int, isLogFileComplete boo
 		g.syncSemaphore <- struct{}{}
 		g.runInBackground(g.log.sync, g.syncSemaphore)
 	}
-	if interval := g.options.LogWriteInterval; interval > 0 && !g.isLogFlushScheduled {
-		g.isLogFlushScheduled = true
-		time.AfterFunc(interval, g.flushIdleLog)
-	}
 	isLogFull := isLogFileComplete && g.trimLog()
 	active := g.getActiveMemtable()
 	g.options.SetBulkPause(computeBulkPause(g.sublevelCount.Load(), active.byteCount, g.flushBytes))
@@ -40,21 +36,6 @@ func (g *generation) startBackgroundWork(segmentBytes int, isLogFileComplete boo
 		return g.startFlush(active)
 	}
 	return nil
-}
-
-// flushIdleLog writes the buffered records that no later segment has written.
-func (g *generation) flushIdleLog() {
-	if !g.acquire() {
-		return
-	}
-	defer g.release()
-	g.writerSemaphore <- struct{}{}
-	defer func() { <-g.writerSemaphore }()
-	if g.isLogFlushScheduled = false; g.failure.getCause() == nil {
-		if err := g.log.flush(); err != nil {
-			_ = g.failure.record(fmt.Errorf("append to the change log: %w", err))
-		}
-	}
 }
 
 // trimLog reports whether the retention needs a flush. Files are removed in the background,
@@ -92,11 +73,6 @@ func (g *generation) startFlush(frozen *memtable) error {
 	if g.isEnding() {
 		<-g.flushSemaphore
 		return g.failure.getCause()
-	}
-	// A crash of the process would otherwise leave a gap in the log, below the position of the tables.
-	if err := g.log.flush(); err != nil {
-		<-g.flushSemaphore
-		return fmt.Errorf("append to the change log: %w", err)
 	}
 	next := frozen.newSuccessor()
 	g.publishState(next, frozen)

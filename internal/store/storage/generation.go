@@ -43,8 +43,6 @@ type generation struct {
 	trackingSemaphore chan struct{}
 	// unsyncedBytes counts the changes since the last background sync began. It belongs to the writer.
 	unsyncedBytes int
-	// isLogFlushScheduled says that flushIdleLog follows. It belongs to the writer.
-	isLogFlushScheduled bool
 	// Each semaphore holds a value while its background work runs.
 	flushSemaphore, syncSemaphore, removalSemaphore chan struct{}
 	// writerSemaphore holds a value while a segment is applied. Its holder is the writer.

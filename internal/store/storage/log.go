@@ -27,7 +27,7 @@ const (
 	maxUnwrittenCount    = 256
 	maxUnwrittenDuration = 50 * time.Millisecond
 	// maxWriteBytes bounds the changes in one write, and so the buffer.
-	maxWriteBytes = 256 << 10
+	maxWriteBytes = 1 << 20
 )
 
 // logFile holds the records from its own from to the next file's. Any bytes after those are the
@@ -46,8 +46,6 @@ type changeLog struct {
 	fileSystem     vfs.FS
 	directory      string
 	retentionBytes int64
-	// writeInterval is Options.LogWriteInterval.
-	writeInterval time.Duration
 
 	// syncMutex serializes sync, and is locked before mutex.
 	syncMutex      sync.Mutex
@@ -59,12 +57,11 @@ type changeLog struct {
 	output vfs.File
 	// completedOutputs stay open until their sync, because Linux can forget the write-back error of a closed file.
 	completedOutputs []vfs.File
-	// buffer holds the last records, which output has not received since flushedAt.
-	buffer []byte
+	buffer           []byte
 	// The records end at writtenPosition. No change lies between it and position.
 	writtenPosition, position freshness.CommitIndex
 	unwrittenCount            int
-	writtenAt, flushedAt      time.Time
+	writtenAt                 time.Time
 	// writeErr is that of a failed record, which no other may follow or replace.
 	writeErr error
 }
@@ -81,34 +78,14 @@ func (l *changeLog) append(segment change.Segment) (isFileComplete bool, err err
 	if err := l.writeRecord(segment.Changes); err != nil {
 		return false, err
 	}
-	isFileComplete = l.files[len(l.files)-1].byteCount >= min(maxLogFileBytes, l.retentionBytes/minLogFileCount)
-	if isFileComplete || l.writtenAt.Sub(l.flushedAt) >= l.writeInterval {
-		if err := l.flushBuffer(); err != nil {
-			return false, err
-		}
+	if l.files[len(l.files)-1].byteCount < min(maxLogFileBytes, l.retentionBytes/minLogFileCount) {
+		return false, nil
 	}
-	if isFileComplete {
-		l.completedOutputs, l.output = append(l.completedOutputs, l.output), nil
-	}
-	return isFileComplete, nil
+	l.completedOutputs, l.output = append(l.completedOutputs, l.output), nil
+	return true, nil
 }
 
-// flush passes the buffered records to the file system.
-func (l *changeLog) flush() error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.flushBuffer()
-}
-
-func (l *changeLog) flushBuffer() error {
-	if l.writeErr == nil && len(l.buffer) > 0 {
-		_, l.writeErr = l.output.Write(l.buffer)
-		l.buffer, l.flushedAt = l.buffer[:0], time.Now()
-	}
-	return l.writeErr
-}
-
-// writeRecord adds the record from writtenPosition through position. A small one stays in the buffer.
+// writeRecord writes the record from writtenPosition through position.
 func (l *changeLog) writeRecord(changes change.Batch) (err error) {
 	if l.writeErr != nil {
 		return l.writeErr
@@ -122,19 +99,13 @@ func (l *changeLog) writeRecord(changes change.Batch) (err error) {
 		}
 		l.output, l.files = output, append(l.files, &logFile{path: path, from: l.writtenPosition})
 	}
-	// No record stays in the buffer in part. After a crash, a full disk would have no space to repeat a large one.
-	if len(l.buffer)+len(changes) > maxWriteBytes {
-		if err := l.flushBuffer(); err != nil {
-			return err
-		}
-	}
-	l.buffer = appendRecordHeader(l.buffer, change.Segment{From: l.writtenPosition, Through: l.position, Changes: changes})
+	l.buffer = appendRecordHeader(l.buffer[:0], change.Segment{From: l.writtenPosition, Through: l.position, Changes: changes})
 	// vfs.File.Write may modify its argument, so the changes are copied.
-	for chunk := range slices.Chunk(changes, maxWriteBytes) {
-		if l.buffer = append(l.buffer, chunk...); len(changes) > maxWriteBytes {
-			if err := l.flushBuffer(); err != nil {
-				return err
-			}
+	for remaining := changes; len(l.buffer)+len(remaining) > 0; l.buffer = l.buffer[:0] {
+		count := min(len(remaining), maxWriteBytes)
+		l.buffer, remaining = append(l.buffer, remaining[:count]...), remaining[count:]
+		if _, err := l.output.Write(l.buffer); err != nil {
+			return err
 		}
 	}
 	file := l.files[len(l.files)-1]
@@ -158,7 +129,7 @@ func (l *changeLog) close() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	outputs := append(l.completedOutputs, l.output)
-	l.completedOutputs, l.output, l.buffer = nil, nil, nil
+	l.completedOutputs, l.output = nil, nil
 	return closeFiles(outputs)
 }
 
@@ -196,9 +167,6 @@ func (l *changeLog) takeUnsyncedFiles() (paths []string, completedOutputs []vfs.
 		if err := l.writeRecord(nil); err != nil {
 			return nil, nil, 0, err
 		}
-	}
-	if err := l.flushBuffer(); err != nil {
-		return nil, nil, 0, err
 	}
 	for _, file := range l.files {
 		if !file.isSynced {

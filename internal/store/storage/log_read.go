@@ -41,28 +41,27 @@ func (f *logFile) findSeekPoint(position freshness.CommitIndex) seekPoint {
 }
 
 // locate returns the file that covers after+1, where to start in it, and the position at its end.
-func (l *changeLog) locate(after freshness.CommitIndex) (file *logFile, start seekPoint, end freshness.CommitIndex, err error) {
+// The file is nil if the log does not cover that index.
+func (l *changeLog) locate(after freshness.CommitIndex) (file *logFile, start seekPoint, end freshness.CommitIndex) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	count := sort.Search(len(l.files), func(i int) bool { return l.files[i].from > after })
 	if count == 0 || after >= l.writtenPosition {
-		return nil, seekPoint{}, 0, fmt.Errorf("%w: index=%d", change.ErrTruncated, after)
+		return nil, seekPoint{}, 0
 	}
 	file, end = l.files[count-1], l.writtenPosition
 	if count < len(l.files) {
 		end = l.files[count].from
-	} else {
-		err = l.flushBuffer()
 	}
-	return file, file.findSeekPoint(after), end, err
+	return file, file.findSeekPoint(after), end
 }
 
 // readFile passes to visit the segments of one file, from the one that covers after+1, until visit
 // returns false. It passes at least one, or returns an error.
 func (l *changeLog) readFile(after freshness.CommitIndex, visit func(change.Segment) bool) error {
-	file, cursor, end, err := l.locate(after)
-	if err != nil {
-		return err
+	file, cursor, end := l.locate(after)
+	if file == nil {
+		return fmt.Errorf("%w: index=%d", change.ErrTruncated, after)
 	}
 	input, err := l.fileSystem.Open(file.path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -17,7 +17,7 @@ import (
 // and returns a log that ends with the last of them.
 func openChangeLog(options *Options, directory string, flushedPosition freshness.CommitIndex, replay func(change.Segment) error) (*changeLog, error) {
 	l := &changeLog{
-		fileSystem: options.FileSystem, directory: directory, retentionBytes: options.LogRetentionBytes, writeInterval: options.LogWriteInterval,
+		fileSystem: options.FileSystem, directory: directory, retentionBytes: options.LogRetentionBytes,
 		position: flushedPosition, writtenPosition: freshness.MaxCommitIndex,
 	}
 	if err := l.listFiles(); err != nil {

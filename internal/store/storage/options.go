@@ -45,9 +45,6 @@ type Options struct {
 	TailBytes int64
 	// LogRetentionBytes is how much of the change log is kept on disk.
 	LogRetentionBytes int64
-	// LogWriteInterval is how long small segments may wait for one write of the change log. A crash of the process can
-	// lose them, as a power loss does.
-	LogWriteInterval time.Duration
 }
 
 func (o Options) fillDefaults() Options {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -26,8 +25,6 @@ const (
 	storeDirectoryName = "rows"
 	// tailBytes holds about 5 s of a bulk feed in memory, for bypass streams.
 	tailBytes = 96 << 20
-	// The Raft log restores the entries that a crash removes from the change log.
-	logWriteInterval = 500 * time.Millisecond
 )
 
 // Database is one member of the embedded source. Its Store serves reads and changes.
@@ -55,7 +52,7 @@ func Open(env *environment.Environment) (*Database, error) {
 	directory := env.FileSystem.PathJoin(env.DataDirectory, storeDirectoryName)
 	store, err := storage.Open(storage.Options{
 		FileSystem: env.FileSystem, Directory: directory, Logger: env.Logger, TailBytes: tailBytes, CacheBytes: env.Config.Load().Storage.CacheMemory,
-		SetBulkPause: env.WriteDelay.SetOwnBulkPause, LogWriteInterval: logWriteInterval,
+		SetBulkPause: env.WriteDelay.SetOwnBulkPause,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open directory=%s: %w", directory, err)
