@@ -73,8 +73,8 @@ The earlier run had other machines, a collapsed shard, clients that were still o
 
 ## The misses
 - **The lag.** 84% of its failed requests were dropped by generators, and most others were those of the same generators. Each of nine such episodes that were examined, in the whole run, had a second in which 50 to 77% of that machine was withheld.
-- **The outage's end.** A leader was elected 2.5 s after the restart. The writers' backlog then committed at 82,000/s, and the far region was current 2 s after the others.
-- **A step of the writes** from none to 30,000/s had a quarter of its second second refused as overloaded.
+- **The outage's end.** A leader was elected 2.5 s after the restart. The writers' backlog then committed at 82,000/s, and the far region was current 2 s after the others. One machine [shows a part of that](bugs/gateway-crosses-regions-after-outage.md).
+- **A step of the writes** from none to 30,000/s had a quarter of one second's commits [refused as overloaded](bugs/write-step-on-busy-caches.md).
 - **Segments.** A cache machine handled 11.0 for each request, against a target of 5. The product's own were 3.3, of which [2.9 are the least over TCP](packets-by-kind.md).
 - **One machine.** The targets were 1.4 and 1.7 times 681ca51c. These are three alternating runs of 3a2b0f59 on 32 quiet cores:
 
