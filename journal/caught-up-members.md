@@ -15,7 +15,7 @@ A member has caught up while its lag, and the duration of its current sync, are 
 | Election | A member that is behind campaigns last. |
 | Readiness | A member that is behind is not ready. |
 | Hand-over for lag | The leader's lag exceeds three times another's highest of the last 3 to 6 s, plus 0.5 s. That must last 3 s, unless the lag exceeds 2 s. |
-| Hand-over for clients | For 3 s, the leader has at least a quarter fewer caches and gateways than another member. |
+| Hand-over for clients | For 3 s, the leader has at least a quarter fewer caches and gateways than another member. Or it has any fewer for 15 s, and the other is no slower. |
 
 None of this changes what raft accepts, so no promise of safety depends on it. The new values use fields that raft leaves empty and that earlier releases ignore, so they need no cluster version.
 

@@ -125,6 +125,35 @@ func TestLeaderWithoutClientsHandsOverToConnectedMember(t *testing.T) {
 	})
 }
 
+func TestLeaderThatLacksOneClientHandsOver(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitUntilHealthy()
+		leader := c.findLeader()
+		connected := c.listOthers(leader)[1]
+		c.setClientCount(leader, 99)
+		c.setClientCount(c.listOthers(leader)[0], 99)
+		c.setClientCount(connected, 100)
+		c.requireSameLeader(leader, 10*time.Second)
+		require.Equal(c.T, connected.name, c.waitForSuccessor(leader).name)
+		c.requireSameLeader(connected, 30*time.Second)
+	})
+}
+
+func TestMembersThatLackOneClientOnlyAsLeadersHandOverOnceEach(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitUntilHealthy()
+		firstTerm := c.findLeader().getStatus().Term
+		for deadline := time.Now().Add(minLeadBackoff + 10*time.Second); time.Now().Before(deadline); time.Sleep(time.Second) {
+			for _, m := range c.members {
+				if c.setClientCount(m, 100); m.getStatus().IsLeader {
+					c.setClientCount(m, 99)
+				}
+			}
+		}
+		require.LessOrEqual(c.T, c.findLeader().getStatus().Term, firstTerm+3)
+	})
+}
+
 func TestStalledMemberIsBehindAndNoSuccessor(t *testing.T) {
 	runForEachSlowdown(t, stallDuration, func(c *testCluster, slowDown func(*testMember)) {
 		leader := c.findLeader()

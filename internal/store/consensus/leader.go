@@ -38,6 +38,8 @@ type leadershipState struct {
 	membershipIndex uint64
 	// slowScore rises with the scheduling delay, and handicapScore with the lag or a lack of clients.
 	slowScore, handicapScore int
+	// missingClientCheckCount is the number of consecutive membership checks at which a successor had more clients.
+	missingClientCheckCount int
 	// expectsProposal is the result of OnCommit, until the messages of that commit are handled.
 	expectsProposal bool
 }
@@ -193,7 +195,8 @@ func (n *Node) tickLeader() {
 	if n.tickCount%membershipIntervalTicks != 0 || n.raft.BasicStatus().RaftState != raft.StateLeader {
 		return
 	}
-	if n.checkHandicap(); n.raft.BasicStatus().LeadTransferee == raft.None {
+	n.checkHandicap()
+	if n.checkMissingClients(); n.raft.BasicStatus().LeadTransferee == raft.None {
 		n.reconcileMembership()
 	}
 }

@@ -103,7 +103,8 @@ type Node struct {
 	delayMeter          delayMeter
 	lag                 lagState
 	// clientCount is a recent result of CountClients.
-	clientCount int
+	clientCount   int
+	clientBackoff handOverBackoff
 	// membership is the one that raft uses.
 	membership *membership
 	// applied is the last entry that the state machine has finished.

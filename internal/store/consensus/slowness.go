@@ -39,6 +39,8 @@ const (
 	handicapHandOverScore = 12
 	// Above maxLeaderLagTicks every write times out, so the leader waits for no score and no backoff.
 	maxLeaderLagTicks = 80
+	// Any smaller lack of clients must last for missingClientHandOverCount membership checks, which outlasts a reconnection.
+	missingClientHandOverCount = 60
 )
 
 func isHigherLag(ticks, otherTicks int) bool {
@@ -204,6 +206,35 @@ func (n *Node) checkHandicap() {
 				"lag", time.Duration(lagTicks)*tickInterval, "client_count", n.clientCount)
 			n.lag.handOverLagTicks = min(lagTicks, maxLeaderLagTicks)
 			n.lag.backoffEndTick = n.tickCount + int(minLeadBackoff/tickInterval)
+		}
+	}
+}
+
+// handOverBackoff delays a member's next hand-over by a duration that doubles from minLeadBackoff to maxLeadBackoff.
+type handOverBackoff struct{ durationTicks, endTick int }
+
+func (b *handOverBackoff) recordHandOver(tick int) {
+	const minTicks, maxTicks = int(minLeadBackoff / tickInterval), int(maxLeadBackoff / tickInterval)
+	if tick-b.endTick > maxTicks {
+		b.durationTicks = 0
+	}
+	b.durationTicks = min(max(2*b.durationTicks, minTicks), maxTicks)
+	b.endTick = tick + b.durationTicks
+}
+
+// checkMissingClients has the lowest priority, so the successor must not be slower. The backoff covers a client that
+// each leader loses.
+func (n *Node) checkMissingClients() {
+	leadership := n.getLeadership()
+	names := n.listSuccessors(func(follower *followerState) bool {
+		return follower.clientCount > n.clientCount && n.isSuitable(follower) && !isSlower(follower.schedulingDelay, n.delayMeter.computeReport())
+	})
+	if len(names) == 0 || n.tickCount < n.clientBackoff.endTick {
+		leadership.missingClientCheckCount = 0
+	} else if leadership.missingClientCheckCount++; leadership.missingClientCheckCount >= missingClientHandOverCount {
+		if leadership.missingClientCheckCount = 0; n.transferLeadership(names) {
+			n.env.Logger.Warn("the leader has fewer clients than another member, and hands over", "client_count", n.clientCount)
+			n.clientBackoff.recordHandOver(n.tickCount)
 		}
 	}
 }
