@@ -87,7 +87,8 @@ func (s *Session) applyFloorAndBudget(table *discovery.Table, watermark *lookup.
 	floor := s.floors.ComputeTableFloor(table)
 	watermark.AsOf = max(watermark.AsOf, floor)
 	watermark.Limits = watermark.Limits.TightenBudget(table.Budget).TightenBudget(option.budget)
-	return watermark.State == lookup.StateAnswered && watermark.AsOf <= watermark.ValidThrough && table.AllowsLocalAnswer(floor)
+	return watermark.State == lookup.StateAnswered && watermark.AsOf <= watermark.ValidThrough &&
+		table.AllowsLocalAnswer(floor, watermark.AsOf)
 }
 
 // mayUseReplica leaves the policy to the caches. The age of a watermark is also that of its settings and credentials.

@@ -105,6 +105,32 @@ func TestReplicaWithTheNewEpochMeetsNoLostFloor(t *testing.T) {
 	require.ErrorIs(t, err, freshpath.ErrStale)
 }
 
+// The client has the description from before the epoch, and has loaded no rows before it.
+func TestNewReplicaMeetsNoLostFloor(t *testing.T) {
+	t.Parallel()
+	const prefix, key = "shelf:{a}:", "shelf:{a}:0"
+	c, writer := startDataCluster(t, 1, writeFile(t, dataConfig))
+	waitForCommittedValue(t, writer, key, "kept")
+	rollBackSource := c.copySource()
+	lostToken := waitForCommittedValue(t, writer, key, "lost").EncodeToken()
+	client := c.dialCaches()
+	rollBackSource()
+	newSession := waitForCommittedValue(t, writer, key, "new")
+	poller.WaitUntil(t, "the cache had the new epoch", func() bool {
+		_, err := newSession.Get(t.Context(), key)
+		return err == nil
+	})
+	require.NoError(t, client.Replicate(t.Context(), []string{prefix}))
+	poller.WaitUntil(t, "the replica had answered", func() bool {
+		_, err := client.NewSession().Get(t.Context(), key)
+		return err == nil && client.GetStatistics().ReplicaReadCount > 0
+	})
+	lostSession, err := client.ResumeSession(lostToken)
+	require.NoError(t, err)
+	_, err = lostSession.Get(t.Context(), key)
+	require.ErrorIs(t, err, freshpath.ErrStale)
+}
+
 // waitForCommittedValue returns the new session that has written value.
 func waitForCommittedValue(t *testing.T, client *freshpath.Client, key, value string) *freshpath.Session {
 	session := client.NewSession()

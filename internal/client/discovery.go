@@ -62,8 +62,9 @@ type describeReply struct {
 	hello   wire.Hello
 	payload []byte
 	// moment precedes every change of the settings that the cache lacks.
-	moment freshness.Moment
-	err    error
+	moment     freshness.Moment
+	epochLimit uint64
+	err        error
 }
 
 // RefreshRoutes returns the result of a refresh that began after the call. Concurrent calls share one.
@@ -114,6 +115,7 @@ func (r *Router) adoptDescription(reply *describeReply) error {
 	}
 	routes, err := r.buildRouteTable(&description)
 	if err == nil {
+		routes.epochLimit.Store(reply.epochLimit)
 		r.routes.Store(routes)
 	}
 	return err
@@ -180,6 +182,8 @@ func (r *Router) fetchDescription(ctx context.Context) error {
 					searchEnded = nil
 					return err
 				}
+			} else {
+				routes.epochLimit.Store(reply.epochLimit)
 			}
 			r.settingsMoment.Store(max(r.settingsMoment.Load(), uint64(reply.moment)))
 			if knownTag == "" || r.hasRecentSettings(&reply, requestedAt) {
@@ -223,7 +227,7 @@ func (r *Router) describeCluster(ctx context.Context, peer *routing.Peer, knownT
 	reply := describeReply{
 		address: peer.Address, hello: caller.Peer, moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration()),
 	}
-	decoder.SkipFields()
+	reply.epochLimit = decoder.ReadFields().GetUint(discovery.TagEpochLimit)
 	reply.payload, reply.err = decoder.ReadRemaining(), decoder.Finish()
 	return reply
 }

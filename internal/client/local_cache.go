@@ -48,7 +48,7 @@ func (c *LocalCache) AnswerItem(
 	item *lookup.Item, key string, table *discovery.Table, batch *lookup.Batch, now clock.Time,
 ) bool {
 	entry, isFound := c.entries.GetIfPresent(key)
-	if !isFound || entry.answer.AsOf < item.Floor || !table.AllowsLocalAnswer(item.Floor) || !entry.matchesTable(table) {
+	if !isFound || entry.answer.AsOf < item.Floor || !table.AllowsLocalAnswer(item.Floor, entry.answer.AsOf) || !entry.matchesTable(table) {
 		return false
 	}
 	// Only a cache knows which of the written tables the view reads.

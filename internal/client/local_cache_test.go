@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,4 +24,21 @@ func TestLocalEntryEndsWhenItsTableNeedsOtherAccess(t *testing.T) {
 	require.True(t, isAnswered("cards", "prices"))
 	require.False(t, isAnswered("staff", "prices"))
 	require.False(t, isAnswered("cards", "staff"))
+}
+
+func TestLocalEntryOfAnUndescribedEpochMeetsNoEarlierFloor(t *testing.T) {
+	const epochStart, earlierFloor = 5 * freshness.MinEpochJump, 7
+	cache, now := NewLocalCache(1<<20), clock.NewRuntime().Now()
+	table := &discovery.Table{EpochLimit: new(atomic.Uint64)}
+	answer := lookup.Answer{State: lookup.StateAnswered, AsOf: epochStart, Moment: freshness.NewMoment(now), Limits: freshness.Limits{Budget: time.Hour}}
+	cache.StoreAnswer("price:a", table, answer, now)
+	isAnswered := func(floor freshness.CommitIndex, epochLimit uint64) bool {
+		table.EpochLimit.Store(epochLimit)
+		return cache.AnswerItem(&lookup.Item{Floor: floor}, "price:a", table, new(lookup.Batch), now)
+	}
+	require.False(t, isAnswered(earlierFloor, epochStart))
+	require.True(t, isAnswered(earlierFloor, epochStart+1), "no epoch precedes the entry")
+	require.True(t, isAnswered(earlierFloor, 0), "a source without epochs")
+	require.True(t, isAnswered(epochStart, epochStart), "a floor of the entry's epoch")
+	require.True(t, isAnswered(0, epochStart), "no floor")
 }

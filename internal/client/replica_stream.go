@@ -10,7 +10,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -23,9 +22,6 @@ const (
 	intervalDivisor                        = 10
 	minReplicaInterval, maxReplicaInterval = 200 * time.Millisecond, 800 * time.Millisecond
 )
-
-// minEpochJump is the least distance of a new epoch from the commit indexes that the source has seen.
-const minEpochJump = 1_000_000
 
 // computeInterval returns the time until the next update of a stream with budget. Each interval divides the longer
 // ones, so that the streams of a client share their packets and wakeups.
@@ -54,8 +50,6 @@ type replicaStream struct {
 	loads    []replicaLoad
 	// pending holds the changes that have no watermark yet.
 	pending []rowwatch.Row
-	// lastAsOf is that of the last watermark, also after a reset.
-	lastAsOf freshness.CommitIndex
 }
 
 // replicaLoad collects the first rows of a replica, which arrive in key order.
@@ -146,23 +140,10 @@ func (s *replicaStream) applyUpdate(update *rowwatch.Update, watcher *Watcher) e
 			s.addRow(row)
 		}
 		if step.Watermark.State == lookup.StateAnswered {
-			s.refreshRoutesAfterJump(step.Watermark.AsOf)
 			s.applyWatermark(&step.Watermark)
 		}
 	}
 	return nil
-}
-
-// refreshRoutesAfterJump precedes the rows of a reset that can be in a new epoch of the source. Those must not meet a lost
-// floor, which only the routes identify.
-func (s *replicaStream) refreshRoutesAfterJump(asOf freshness.CommitIndex) {
-	hasJumped := s.loads != nil && s.lastAsOf != 0 && asOf >= s.lastAsOf+minEpochJump
-	for hasJumped && s.owner.router.RefreshRoutes(s.owner.ctx) != nil {
-		if !watch.Sleep(s.owner.ctx, minWatchDelay) {
-			break
-		}
-	}
-	s.lastAsOf = asOf
 }
 
 func (s *replicaStream) addRow(row rowwatch.Row) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"unique"
 	"unsafe"
 
@@ -24,13 +25,15 @@ const maxReplies = 4
 
 const maxPrefetchedRoutes = 4
 
-// RouteTable maps keys to caches and paths. It is immutable.
+// RouteTable maps keys to caches and paths. It is immutable, but for epochLimit.
 type RouteTable struct {
 	tag                            string
 	configVersion, topologyVersion uint64
 	// adoptedAt follows every change of the settings that the table has.
-	adoptedAt  clock.Time
-	tables     []discovery.Table
+	adoptedAt clock.Time
+	tables    []discovery.Table
+	// epochLimit is the EpochLimit of tables.
+	epochLimit atomic.Uint64
 	floorNames lookup.FloorNames
 	// namesByCode inverts floorNames.Codes.
 	namesByCode map[uint32][]string
@@ -83,6 +86,7 @@ func (r *Router) buildRouteTable(description *discovery.Description) (*RouteTabl
 	table.setFloorNames(description.FloorNames)
 	for i := range table.tables {
 		described := &table.tables[i]
+		described.EpochLimit = &table.epochLimit
 		// A session's floors keep their names across refreshes, and equal pointers compare without a cache miss.
 		described.Name, described.Path = unique.Make(described.Name).Value(), unique.Make(described.Path).Value()
 		// A commit raises the table's write floor too.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -130,6 +131,11 @@ func (h *handler) serveCommit(call wire.Call, principal *security.Principal, sta
 	}
 }
 
+// epochReader is a lookup.Reader that follows the epochs of the source.
+type epochReader interface {
+	ComputeEpochLimit(described *config.Config) freshness.CommitIndex
+}
+
 func (h *handler) serveDescribe(call wire.Call) {
 	// Settings that the cache does not serve with must not renew the lease of a local cache.
 	awaitsSettings, settings := h.env.AwaitsSettings.Load(), h.env.GetSettings()
@@ -145,7 +151,12 @@ func (h *handler) serveDescribe(call wire.Call) {
 		call.Fail(err)
 		return
 	}
+	var epochLimit freshness.CommitIndex
+	if reader, hasEpochs := h.service.Reader.(epochReader); hasEpochs {
+		epochLimit = reader.ComputeEpochLimit(settings.Config)
+	}
 	call.ReplyInline(func(buffer []byte) []byte {
-		return append(codec.EndFields(codec.AppendUint(buffer, moment.ComputeAge(h.env.Clock.Now()))), encoded...)
+		buffer = codec.AppendUint(buffer, moment.ComputeAge(h.env.Clock.Now()))
+		return append(codec.EndFields(codec.AppendUintField(buffer, discovery.TagEpochLimit, epochLimit)), encoded...)
 	})
 }

@@ -29,6 +29,9 @@ func (l Lineage) GetStart() CommitIndex {
 	return l[0].Index
 }
 
+// MinEpochJump is the least distance of a new epoch from the commit indexes that the source has seen.
+const MinEpochJump = 1_000_000
+
 // GetEpochStart returns the start of l if that is the start of an epoch, and otherwise zero.
 func (l Lineage) GetEpochStart() CommitIndex {
 	if len(l) == 0 || l[0].ID != InitialLineageID {

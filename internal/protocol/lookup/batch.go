@@ -62,9 +62,25 @@ type Item struct {
 	Group uint16
 	// ShedRank is that of the key's path. Only the Go client sets it, and it is not sent.
 	ShedRank ShedRank
+	// isFloorRaised says that Floor is from RaiseFloor, and not the caller's.
+	isFloorRaised bool
 	// DefinitionID is set by the first to resolve the key's table; see BindDefinition.
 	DefinitionID DefinitionID
 	Answer
+}
+
+// RaiseFloor makes Floor at least floor, for a reason of the node's own.
+func (i *Item) RaiseFloor(floor freshness.CommitIndex) {
+	if floor > i.Floor {
+		i.Floor, i.isFloorRaised = floor, true
+	}
+}
+
+// CorrectFloorRefusal replaces CodeInvalidFloor, which ends the caller's session, unless Floor is the caller's.
+func (i *Item) CorrectFloorRefusal() {
+	if i.isFloorRaised && i.Code == CodeInvalidFloor {
+		i.Refuse("the cache has yet to follow the source into its new epoch")
+	}
 }
 
 // Batch is one read. It is reusable after Reset and belongs to one goroutine at a time.

@@ -50,5 +50,6 @@ func (b *Batch) HasOtherDefinition() bool {
 // AddRepeatedKey adds a pending item for another lookup of original.
 func (b *Batch) AddRepeatedKey(original *Item, floor freshness.CommitIndex) {
 	b.AddKey(original.Key, floor)
-	b.Items[len(b.Items)-1].DefinitionID = original.DefinitionID
+	item := &b.Items[len(b.Items)-1]
+	item.DefinitionID, item.isFloorRaised = original.DefinitionID, original.isFloorRaised && floor == original.Floor
 }

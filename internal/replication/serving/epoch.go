@@ -25,6 +25,9 @@ func NewEpochs(cfg *config.Config, lineage freshness.Lineage, clusterVersion *wi
 	return epochs
 }
 
+// GetUnlistedStart returns the start of an epoch whose gap the node's settings lack, or zero.
+func (e Epochs) GetUnlistedStart() freshness.CommitIndex { return e.unlistedStart }
+
 // FindRefusal returns an empty reason unless an epoch has lost the commit at floor, or may have.
 func (e Epochs) FindRefusal(floor freshness.CommitIndex) (_ lookup.Code, reason string) {
 	switch {
@@ -43,6 +46,7 @@ func (e Epochs) RefuseLostFloors(batch *lookup.Batch) {
 		if item := &batch.Items[i]; item.Floor < limit && (item.State == lookup.StatePending || item.State == lookup.StateAnswered) {
 			if code, reason := e.FindRefusal(item.Floor); reason != "" {
 				item.RefuseWithCode(code, reason)
+				item.CorrectFloorRefusal()
 			}
 		}
 	}

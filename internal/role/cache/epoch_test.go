@@ -54,3 +54,32 @@ func TestEpochJudgesTheFloorThatTheCallerSent(t *testing.T) {
 		assert.Equal(t, lookup.CodeInvalidFloor, c.readKey(0, "price:a", lostIndex).Code, "a lost floor below Restore.Floor")
 	})
 }
+
+func TestLostEpochInvalidatesOnlyTheCallersFloor(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		keptIndex, lostEpochStart := c.model.commitWrite("price:a", "kept"), c.model.commitWrite("price:a", "lost")
+		next := parseConfig(t, "")
+		next.Restore.EpochGaps = config.IndexGaps{{After: keptIndex, Before: 1 << 40}}
+		c.caches[0].env.Config.Store(next)
+		time.Sleep(settleDelay)
+		lineage := freshness.Lineage{{Index: lostEpochStart, ID: freshness.InitialLineageID}}
+		c.setLineage(lineage)
+		c.getBaseDataset(0).rows.Tracker.SetLineage(lineage)
+
+		assert.Equal(t, lookup.CodeUnavailable, c.readKey(0, "price:b", 0).Code, "floor=0")
+		assert.Equal(t, lookup.CodeUnavailable, c.readKey(0, "price:c", keptIndex).Code, "a kept floor")
+		assert.Equal(t, lookup.CodeInvalidFloor, c.readKey(0, "price:d", lostEpochStart).Code, "a lost floor")
+	})
+}
+
+func TestEpochLimitPrecedesAnUnlistedEpoch(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		keptIndex, epochStart := c.model.commitWrite("price:a", "kept"), c.model.commitWrite("price:a", "new")
+		time.Sleep(settleDelay)
+		c.getBaseDataset(0).rows.Tracker.SetLineage(freshness.Lineage{{Index: epochStart, ID: freshness.InitialLineageID}})
+		described := parseConfig(t, "")
+		assert.Equal(t, epochStart, c.caches[0].ComputeEpochLimit(described))
+		described.Restore.EpochGaps = config.IndexGaps{{After: keptIndex, Before: epochStart}}
+		assert.Equal(t, epochStart+freshness.MinEpochJump, c.caches[0].ComputeEpochLimit(described))
+	})
+}

@@ -235,6 +235,8 @@ func (p *pendingRead) complete() {
 		if item := &batch.Items[i]; item.Found {
 			prefetch.LoadSlice(item.Value)
 			batch.Arena.ReserveValue(&item.Answer, len(item.Value)+countRepeatedPrefixBytes(batch, item))
+		} else {
+			item.CorrectFloorRefusal()
 		}
 	}
 	if p.output == nil {

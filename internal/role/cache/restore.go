@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"cmp"
+
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
@@ -18,7 +20,7 @@ func hidePartialRestore(restore config.Restore, batch *lookup.Batch) {
 	}
 	for i := 0; restore.Floor != 0 && i < len(batch.Items); i++ {
 		if item := &batch.Items[i]; !restore.Gaps.Contains(item.Floor) {
-			item.Floor = max(item.Floor, restore.Floor)
+			item.RaiseFloor(restore.Floor)
 		} else if item.State == lookup.StatePending {
 			item.RefuseWithCode(lookup.CodeInvalidFloor, lostFloorReason)
 		}
@@ -38,7 +40,7 @@ func (c *Cache) hideEarlierEpochs(l *layout, batch *lookup.Batch) {
 	}
 	hidePartialRestore(l.config.Restore, batch)
 	for i, floor := 0, lineage.GetStart(); floor != 0 && i < len(batch.Items); i++ {
-		batch.Items[i].Floor = max(batch.Items[i].Floor, floor)
+		batch.Items[i].RaiseFloor(floor)
 	}
 }
 
@@ -47,4 +49,15 @@ func (c *Cache) getEpochs(l *layout) serving.Epochs {
 		return serving.Epochs{}
 	}
 	return serving.NewEpochs(l.config, l.getBaseDataset().rows.Tracker.GetLineage(), &c.env.Endpoint.ClusterVersion)
+}
+
+// ComputeEpochLimit returns the discovery.Table.EpochLimit for a description of cfg.
+func (c *Cache) ComputeEpochLimit(cfg *config.Config) freshness.CommitIndex {
+	if cfg.Postgres != nil {
+		return 0
+	}
+	// A lineage precedes its rows, so it is read after the position.
+	tracker := c.layout.Load().getBaseDataset().rows.Tracker
+	position := tracker.Load().Position
+	return cmp.Or(serving.NewEpochs(cfg, tracker.GetLineage(), &c.env.Endpoint.ClusterVersion).GetUnlistedStart(), position+freshness.MinEpochJump)
 }

@@ -3,8 +3,10 @@ package discovery
 
 import (
 	"regexp"
+	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -14,6 +16,9 @@ import (
 // MethodDescribe is a call of wire.ServiceClient. It takes the Description.Tag that the client has, and codec.Fields.
 // The reply has the age of the cache's settings, codec.Fields, and its Description in JSON if that has another tag.
 const MethodDescribe = wire.FirstServiceMethod
+
+// TagEpochLimit is the field of a reply to MethodDescribe that has Table.EpochLimit.
+const TagEpochLimit codec.Tag = 1
 
 // MethodWatch is a call of wire.ServiceClient. It takes a rowwatch.Poll, and its reply is a rowwatch.Update.
 const MethodWatch = MethodDescribe + 1
@@ -62,9 +67,19 @@ type Table struct {
 	ExposedPaths []string `json:"exposed_paths,omitempty"`
 	// MinLocalFloor is above every floor whose commit a restore or an epoch may have lost.
 	MinLocalFloor freshness.CommitIndex `json:"min_local_floor,omitempty"`
+	// EpochLimit is at most the start of any epoch that MinLocalFloor omits, or zero for a source without epochs.
+	// The tables of a description share it, and it changes without the Tag.
+	EpochLimit *atomic.Uint64 `json:"-"`
 }
 
-// AllowsLocalAnswer reports whether a client may compare floor with its own rows. Otherwise it must ask a cache.
-func (t *Table) AllowsLocalAnswer(floor freshness.CommitIndex) bool {
-	return floor == 0 || floor >= t.MinLocalFloor
+// AllowsLocalAnswer reports whether a client may compare floor with its own rows at asOf. Otherwise it must ask a cache.
+func (t *Table) AllowsLocalAnswer(floor, asOf freshness.CommitIndex) bool {
+	if floor == 0 || floor < t.MinLocalFloor {
+		return floor == 0
+	}
+	if asOf < floor+freshness.MinEpochJump {
+		return true
+	}
+	limit := freshness.CommitIndex(t.EpochLimit.Load())
+	return limit == 0 || asOf < limit
 }
