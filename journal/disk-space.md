@@ -11,8 +11,8 @@ The manual asks for twice the rows and 1.25 GiB of log. A repeated feed in key o
 | A base level of 4 memtables instead of 16 | Kept. Pebble fills the base level to that size whatever lies below it, which was a whole copy of up to 1 GiB of rows. |
 | Delete the old generation when a snapshot does not fit | Rejected by reasoning: the transfer can still fail, and a member would have to recover as after a lost disk. |
 | **Shrink the old generation during the restore, one bottom table at a time** | Kept. It serves members and replicas alike, needs no size of the snapshot, and does nothing on a large disk. |
-| Trim the log when a store opens on a full disk | Rejected by reasoning: the flushed position is in Pebble, which must write to open, and a position that is only read may not be durable. |
-| **Trim the log when the store fails for a full disk** | Kept. The process knows which flushes were durable. A store that was killed at that moment, or whose disk is too small for one compaction, still needs more space. |
+| Trim the log when a store opens on a full disk | First rejected, because Pebble must write to open, and a position that is only read may not be durable. [Added later](bugs/store-frees-nothing-at-start.md). |
+| **Trim the log when the store fails for a full disk** | Kept. The process knows which flushes were durable. A store whose disk is too small for one compaction still needs more space. |
 
 ## Cost
 `BenchmarkApply` overwrites random keys of 2 M rows, on four cores of a busy machine, alternating. Thousands of rows a second:

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -10,8 +11,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/store/atomicfile"
 )
 
 const (
@@ -43,6 +47,45 @@ func (g *generation) readAvailableBytes() int64 {
 func (g *generation) removeFlushedLog() error {
 	removed, _ := g.log.trim(freshness.CommitIndex(g.flushedPosition.Load()), 0)
 	return g.log.removeFiles(removed)
+}
+
+var errSpaceReclaimed = errors.New("the flushed part of the change log was removed")
+
+// reclaimClosedGeneration is removeFlushedLog for a generation that cannot open on a full disk. It returns
+// errSpaceReclaimed if it has removed a file.
+func (s *Store) reclaimClosedGeneration(number uint64) error {
+	fileSystem, directory := s.options.FileSystem, s.getGenerationDirectory(number)
+	position, err := s.readDurablePosition(fileSystem.PathJoin(directory, rowsDirectoryName))
+	log := &changeLog{fileSystem: fileSystem, directory: fileSystem.PathJoin(directory, logDirectoryName)}
+	if err = errors.Join(err, log.listFiles()); err != nil {
+		s.options.Logger.Warn("cannot remove the flushed part of the change log", "error", err)
+		return nil
+	}
+	if removed, _ := log.trim(position, 0); len(removed) > 0 {
+		return cmp.Or(log.removeFiles(removed), errSpaceReclaimed)
+	}
+	return nil
+}
+
+// readDurablePosition returns the flushed position of the closed Pebble in directory, and needs no free space. An
+// earlier process may not have synced the last MANIFEST record. It has synced the tables of that record.
+func (s *Store) readDurablePosition(directory string) (freshness.CommitIndex, error) {
+	fileSystem := s.options.FileSystem
+	description, err := pebble.Peek(directory, fileSystem)
+	if err != nil {
+		return 0, err
+	}
+	if err := atomicfile.Rewrite(fileSystem, description.ManifestFilename); err != nil {
+		return 0, err
+	}
+	options := s.buildEngineOptions()
+	options.FS, options.ReadOnly = fileSystem, true
+	db, err := pebble.Open(directory, options)
+	if err != nil {
+		return 0, err
+	}
+	_, position, err := appendStoredValue(db, nil, positionKey)
+	return position, errors.Join(err, checkSequenceNumbers(db), db.Close())
 }
 
 // compactRange moves the rows from start through end to the bottom level, without their obsolete versions.

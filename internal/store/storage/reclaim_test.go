@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -9,11 +10,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/store/atomicfile"
 )
 
 func formatRowKey(number int) []byte { return fmt.Appendf(nil, "order:{s1}:%06d", number) }
@@ -95,6 +98,34 @@ func TestFullDiskReleasesFlushedLog(t *testing.T) {
 		store.Abort(syscall.ENOSPC)
 		require.Less(t, len(listLogPaths(t, disk)), minLogFileCount/2)
 		store = openTestStore(t, disk)
+		defer func() { require.NoError(t, store.Close()) }()
+		require.Equal(t, history.position, store.GetPosition())
+		history.requireState(t, store)
+	})
+}
+
+func TestOpenOnFullDiskReleasesFlushedLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, history := vfs.NewCrashableMem(), newModel(1)
+		store := openTestStore(t, disk)
+		for len(listLogPaths(t, disk)) < minLogFileCount || store.current.Load().flushedPosition.Load()+5 < uint64(store.GetPosition()) {
+			history.applySegments(t, store, 1)
+			synctest.Wait()
+		}
+		history.applySegments(t, store, 3)
+		require.NoError(t, store.Sync())
+		synctest.Wait()
+		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, store.Close())
+		// A file in memory has no pages to evict, so the copy of atomicfile.Rewrite gets space.
+		full := errorfs.Wrap(crashed, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite && !strings.HasSuffix(operation.Path, atomicfile.TemporarySuffix) &&
+				len(listLogPaths(t, crashed)) >= minLogFileCount/2 {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		store = openTestStore(t, full)
 		defer func() { require.NoError(t, store.Close()) }()
 		require.Equal(t, history.position, store.GetPosition())
 		history.requireState(t, store)

@@ -38,6 +38,14 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options = options.fillDefaults()
 	options.Logger = options.Logger.With("store", options.Directory)
+	s, err := tryOpen(options)
+	if errors.Is(err, errSpaceReclaimed) {
+		return tryOpen(options)
+	}
+	return s, err
+}
+
+func tryOpen(options Options) (*Store, error) {
 	s := &Store{
 		options:    options,
 		failure:    failure{logger: options.Logger, done: make(chan struct{})},
@@ -77,7 +85,9 @@ func (s *Store) openDirectory() (err error) {
 		return s.switchGeneration(1, nil)
 	}
 	g, err := s.openGeneration(number, false, nil)
-	s.current.Store(g)
+	if s.current.Store(g); IsDiskFull(err) {
+		return errors.Join(err, s.reclaimClosedGeneration(number))
+	}
 	return err
 }
 
