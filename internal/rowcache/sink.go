@@ -21,7 +21,7 @@ func (d *Dataset) ApplySegment(segment change.Segment) error {
 		}
 	}
 	d.window.through = segment.Through
-	maxBytes := d.owner.ComputeWindowLimit()
+	maxBytes := max(0, d.owner.ComputeWindowLimit())
 	maxBytes -= min(d.getWindowOrderBytes(), maxBytes/2)
 	if truncationCount := d.window.limitBytes(maxBytes, d.window.byteCount-previousBytes); truncationCount > 0 {
 		d.releaseWindowOrder()

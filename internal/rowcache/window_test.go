@@ -45,6 +45,19 @@ func TestSegmentCompactsBoundedPartOfWindow(t *testing.T) {
 	require.Positive(t, previousEnd)
 }
 
+type exhaustedOwner struct{ countingOwner }
+
+func (*exhaustedOwner) ComputeWindowLimit() int { return -1 << 20 }
+
+func TestNegativeLimitEmptiesWindow(t *testing.T) {
+	store, err := NewStore(1 << 20)
+	require.NoError(t, err)
+	defer store.Close()
+	d := NewDataset(store, &exhaustedOwner{})
+	require.NoError(t, d.ApplySegment(change.Segment{Through: 1, Changes: change.Batch{}.AppendSet(1, []byte("price:a"), []byte("1"))}))
+	require.Zero(t, d.window.byteCount)
+}
+
 func TestOrderOfWindowCountsTowardItsLimit(t *testing.T) {
 	fillLongWindow(t, func(d *Dataset) {
 		keyCount := 0
