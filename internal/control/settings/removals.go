@@ -7,8 +7,12 @@ import (
 	"github.com/betterfield/freshpath/internal/security"
 )
 
-// maxRemovalCount bounds the removed nodes, and the revoked names and tokens, that a Document keeps.
-const maxRemovalCount = 256
+const (
+	// maxRemovalCount bounds the revoked names and tokens that a Document keeps.
+	maxRemovalCount = 256
+	// maxRemovedNodeCount exceeds the size of a large fleet, whose removed nodes can all still run.
+	maxRemovedNodeCount = 2048
+)
 
 // recordRemovals returns next with the nodes and credentials that it has dropped from current. They tell the
 // repeat of an interrupted command from a misspelled name.
@@ -16,7 +20,7 @@ func recordRemovals(current, next *Document, guard *security.Guard) *Document {
 	recorded := *next
 	if next.Topology.Version != current.Topology.Version {
 		// A node can still run after one at another address has taken its name.
-		recorded.RemovedNodes = keepAbsent(slices.Concat(current.RemovedNodes, current.Topology.ListAllNodes()), func(node topology.Node) bool {
+		recorded.RemovedNodes = keepAbsent(slices.Concat(current.RemovedNodes, current.Topology.ListAllNodes()), maxRemovedNodeCount, func(node topology.Node) bool {
 			listed, isListed := next.Topology.FindNode(node.Name)
 			return isListed && listed.NodeAddress == node.NodeAddress
 		})
@@ -28,8 +32,8 @@ func recordRemovals(current, next *Document, guard *security.Guard) *Document {
 				hashes = append(hashes, credential.TokenHash)
 			}
 		}
-		recorded.RevokedHashes = keepAbsent(hashes, func(hash string) bool { return hasToken(next.Credentials, hash) })
-		recorded.RevokedNames = keepAbsent(names, func(name string) bool {
+		recorded.RevokedHashes = keepAbsent(hashes, maxRemovalCount, func(hash string) bool { return hasToken(next.Credentials, hash) })
+		recorded.RevokedNames = keepAbsent(names, maxRemovalCount, func(name string) bool {
 			return slices.ContainsFunc(next.Credentials, func(credential security.Credential) bool { return credential.Name == name })
 		})
 	}
@@ -76,10 +80,10 @@ func (d *Document) removeTokens(credentials []security.Credential, hashes []stri
 	return &next
 }
 
-// keepAbsent returns the last maxRemovalCount of items that are not present. It modifies items.
-func keepAbsent[T any](items []T, isPresent func(T) bool) []T {
+// keepAbsent returns the last maxCount of items that are not present. It modifies items.
+func keepAbsent[T any](items []T, maxCount int, isPresent func(T) bool) []T {
 	items = slices.DeleteFunc(items, isPresent)
-	return items[max(0, len(items)-maxRemovalCount):]
+	return items[max(0, len(items)-maxCount):]
 }
 
 // FindListedOrRemovedNode is FindNode that also knows the recently removed nodes.

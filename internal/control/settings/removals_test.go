@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,4 +32,13 @@ func TestMovedNodeKeepsARecordOfItsEarlierAddress(t *testing.T) {
 	current := &Document{Topology: &topology.Map{Version: 1, Standby: []topology.Node{first}}}
 	next := &Document{Topology: &topology.Map{Version: 2, Standby: []topology.Node{second}}}
 	require.Equal(t, []topology.Node{first}, recordRemovals(current, next, nil).RemovedNodes)
+}
+
+func TestRemovalOfALargeFleetRecordsEachNode(t *testing.T) {
+	var nodes []topology.Node
+	for i := range 1000 {
+		nodes = append(nodes, topology.Node{Name: fmt.Sprint("cache-", i), NodeAddress: fmt.Sprint("host-", i, ":1")})
+	}
+	current, next := &Document{Topology: &topology.Map{Version: 1, Nodes: nodes}}, &Document{Topology: &topology.Map{Version: 2}}
+	require.Len(t, recordRemovals(current, next, nil).RemovedNodes, len(nodes))
 }
