@@ -20,5 +20,13 @@ within 1.3 s. The delay ended 0.9 s later, and the limit needed another 0.5 s to
 The first guesses were the credits and TCP's slow start. Neither is needed: the script has one member, on loopback.
 
 ## Why it is open
-No fix was built. The leader sees grown writes and a grown delay, as in an overload of writes, where the limit must fall at once to keep reads fresh. A later or slower fall trades
+One fix was built and reverted. A leader whose usual rate was below 1 MiB/s measured it again for 1 s once the writes passed the floor.
+
+| one run each | without | with |
+| --- | --- | --- |
+| The script: refused writes, of 1,600 | 875 | 0 |
+| On virtual time, a step from idle to twice what the caches apply: their highest delay in the first 2 s | 0.29 s | 2.0 s |
+| The same, in the ninth and tenth second | 0.03 s | 10 s, and growing |
+
+It took the overload for the usual rate. The leader sees grown writes and a grown delay, as in an overload of writes, where the limit must fall at once to keep reads fresh. A later or slower fall trades
 refused reads for refused writes. A fix needs caches to report how much of their delay the changes cause.
