@@ -33,6 +33,9 @@ type Watermark struct {
 	// Settings includes every change that was stored over SettingsGrace before Moment. No answer may derive from the
 	// watermark under older settings, so it is also the lease of a node's budgets and credentials.
 	Settings SettingsVersion
+	// HasSourceContact says of an unverified Moment that each upstream has heard from the source since its clock was
+	// first read. It has then compared that clock with another after any freeze, so the Moment may label an answer.
+	HasSourceContact bool
 }
 
 // Progress is what a node knows about one change stream at one instant.
@@ -140,7 +143,9 @@ func (h *History) publishWatermark(watermark Watermark) {
 
 func (h *History) publishUnverified(watermark Watermark) {
 	p := &h.progress
-	if p.Unverified.Moment != UnknownMoment &&
+	// A repeated watermark can gain HasSourceContact, and then replaces its earlier copy.
+	gainsContact := watermark.HasSourceContact && !p.Unverified.HasSourceContact && watermark.ID == p.Unverified.ID
+	if p.Unverified.Moment != UnknownMoment && !gainsContact &&
 		(watermark.Moment <= p.Unverified.Moment || watermark.ID == p.Unverified.ID) {
 		return
 	}
