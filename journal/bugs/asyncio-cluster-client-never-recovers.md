@@ -7,3 +7,5 @@
   After the kill, all 870 `GET`s and 870 reads of `AsyncClient` from 10 to 30 s were answered.
 - **Test:** `TestSlotsListEachCacheAsMasterFirstForRedisPy`.
 - **Cost:** redis-py reads one slot for each cache from its owner only. A client that first fetched the slots from an earlier release keeps the old roles until it is recreated.
+- **Second fix:** an application's own `lib_name` hid the library. Every connection that sends `CLIENT SETINFO` now gets that order, unless it names one of the four other libraries that the tests cover.
+  `TestSlotsListMastersFirstUnlessAnotherLibraryIsNamed` shows it. A connection without that command keeps the plain reply, because a client that takes a master's replicas from its first range would lose them all.

@@ -142,6 +142,8 @@ func executeClient(c *connection, arguments [][]byte) error {
 	case isKeyword(name, "SETINFO") && len(options) == 2:
 		if isKeyword(options[0], "LIB-NAME") {
 			c.setLibrary(string(options[1]))
+		} else if !c.hasLibraryName {
+			c.mayBeRedisPy = true
 		}
 	case strings.EqualFold(string(name), "MAINT_NOTIFICATIONS") && len(options) >= 1:
 		c.acceptsPush = isKeyword(options[0], "ON")

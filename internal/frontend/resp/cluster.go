@@ -42,7 +42,7 @@ func executeCluster(c *connection, arguments [][]byte) error {
 	case isKeyword(name, "MYID"):
 		c.addValue(computeNodeID(env.Self.Name))
 	case isKeyword(name, "SLOTS"):
-		if c.isRedisPy {
+		if c.mayBeRedisPy {
 			assignments = listMastersFirst(assignments)
 		}
 		c.addValue(describeSlots(assignments, c.isNodeRedis))

@@ -68,7 +68,8 @@ type connection struct {
 	optionFloors service.PathFloors
 	// turnSequence is nextSequence as of the previous socket read.
 	nextSequence, turnSequence uint64
-	isNodeRedis, isRedisPy     bool
+	isNodeRedis, mayBeRedisPy  bool
+	hasLibraryName             bool
 	hazards                    hazards
 	settings
 	authentication

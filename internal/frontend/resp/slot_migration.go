@@ -149,7 +149,9 @@ func (c *connection) receiveCommands() error {
 func (c *connection) setLibrary(name string) {
 	name, _, _ = strings.Cut(name, "(")
 	c.isNodeRedis, c.refreshError = name == "node-redis", map[string]string{"rueidis": rueidisError, "go-redis": goRedisError}[name]
-	c.isRedisPy = name == "redis-py"
+	// The application chooses the name that redis-py sends, so only a known name rules it out.
+	c.mayBeRedisPy = !c.isNodeRedis && c.refreshError == "" && name != "ioredis"
+	c.hasLibraryName = true
 	c.unannounced = nil
 	if c.refreshError != "" {
 		c.watchSlotMigration()
