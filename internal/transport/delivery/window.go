@@ -17,6 +17,10 @@ const minWindowDelay, maxWindowDelay = 200 * time.Microsecond, 50 * time.Millise
 // the kernel of a peer that never reads keeps opening its window by a few KiB.
 const minProgressBytes, maxProgressWait = 64 << 10, time.Second
 
+// maxDrainDuration bounds the time that a peer gets to read what its kernel has accepted. That kernel frees memory, and
+// opens its window, in steps of up to about 600 KiB.
+const maxDrainDuration = 10 * time.Second
+
 // Window paces an endless reply by the peer's receive window. Output within that never waits in this host for a slow
 // reader, so it does not expire there. Its zero value, with Conn, is ready for use.
 type Window struct {
@@ -26,6 +30,9 @@ type Window struct {
 	// progressWait is the sum of the delays since Conn had written progressOffset bytes.
 	progressWait   time.Duration
 	progressOffset uint64
+	// drainedAt is when a peer at the minimum rate has read the first drainOffset bytes of Conn.
+	drainedAt   time.Time
+	drainOffset uint64
 	// endOffset is the end of the window that the peer last stated. It does not recede.
 	endOffset         uint64
 	hasShortKeepAlive bool
@@ -48,12 +55,21 @@ func (w *Window) isTooSlow() bool {
 	return w.progressWait > maxProgressWait && w.IsUnderPressure != nil && w.IsUnderPressure()
 }
 
+// isDraining reports whether a peer at the minimum rate can still be reading the output so far.
+func (w *Window) isDraining(now time.Time) bool {
+	offset := w.Conn.writtenBytes.Load()
+	addedSeconds := float64(offset-w.drainOffset) / minProgressBytes * maxProgressWait.Seconds()
+	seconds := min(max(0, w.drainedAt.Sub(now).Seconds())+addedSeconds, maxDrainDuration.Seconds())
+	w.drainedAt, w.drainOffset = now.Add(time.Duration(seconds*float64(time.Second))), offset
+	return seconds > 0
+}
+
 // WaitForSpace returns once byteCount bytes fit, which must be a few KiB at most. It resets the connection after
 // stallTimeout, or if the peer is too slow under memory pressure.
 func (w *Window) WaitForSpace(ctx context.Context, byteCount int) error {
 	startedAt := time.Now()
 	for delay := time.Duration(0); w.GetFreeBytes() < byteCount; delay = min(max(2*delay, minWindowDelay), maxWindowDelay) {
-		if time.Since(startedAt) > stallTimeout || w.isTooSlow() {
+		if time.Since(startedAt) > stallTimeout || !w.isDraining(time.Now()) && w.isTooSlow() {
 			w.Conn.dropConnection(DropUnreadReply)
 			return os.ErrDeadlineExceeded
 		}

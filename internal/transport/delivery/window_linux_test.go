@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"context"
 	"io"
 	"os"
 	"testing"
@@ -54,4 +55,34 @@ func TestOnlyEnoughProgressEndsAStall(t *testing.T) {
 	require.True(t, window.isTooSlow())
 	window.Conn.writtenBytes.Add(1)
 	require.False(t, window.isTooSlow())
+}
+
+func TestPeerGetsTimeToReadAcceptedOutput(t *testing.T) {
+	window, startedAt := Window{Conn: &Conn{}}, time.Now()
+	for _, step := range []struct {
+		elapsed    time.Duration
+		byteCount  uint64
+		isDraining bool
+	}{
+		{0, 4 * minProgressBytes, true},
+		{time.Second, 2 * minProgressBytes, true},
+		{5900 * time.Millisecond, 0, true},
+		{6100 * time.Millisecond, 0, false},
+		{time.Minute, 1 << 30, true},
+		{time.Minute + maxDrainDuration, 0, false},
+	} {
+		window.Conn.writtenBytes.Add(step.byteCount)
+		require.Equal(t, step.isDraining, window.isDraining(startedAt.Add(step.elapsed)), "elapsed=%v", step.elapsed)
+	}
+}
+
+func TestDrainingPeerIsNotResetUnderPressure(t *testing.T) {
+	p := newConnPair(t)
+	window := Window{Conn: p.server, IsUnderPressure: func() bool { return true }}
+	require.NoError(t, window.WaitForSpace(t.Context(), 1))
+	p.fillSocket(t)
+	window.progressWait, window.progressOffset = 2*maxProgressWait, p.server.writtenBytes.Load()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NotErrorIs(t, window.WaitForSpace(ctx, 1), os.ErrDeadlineExceeded)
 }
