@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/client"
@@ -60,7 +61,7 @@ type State struct {
 // the last item: ErrInvalid, ErrUnauthorized, ErrUnavailable after Client.Close, or that of ctx.
 //
 // A TTL is at most 5 s, because the budget can change. If the caller has been busy for most of that, Watch first waits
-// for a later State, for at most 1 s plus Options.ReadTimeout.
+// for a later State, for at most 1 s plus Options.ReadTimeout, unless no cache has answered meanwhile.
 func (s *Session) Watch(ctx context.Context, targets []Target, options ...ReadOption) iter.Seq2[State, error] {
 	return func(yield func(State, error) bool) {
 		w := &sessionWatch{session: s, yield: yield, rows: map[string]Row{}, pending: map[string]Change{}}
@@ -88,6 +89,9 @@ type sessionWatch struct {
 	refusal lookup.Answer
 	// expiry fires when status changes without an update.
 	expiry *time.Timer
+	// probe runs probeCaches during a long loop body, which isBusy marks.
+	probe  *time.Timer
+	isBusy atomic.Bool
 }
 
 type watchReply struct {
@@ -137,6 +141,8 @@ func (w *sessionWatch) run(ctx context.Context, targets []Target, options []Read
 	}()
 	w.status, w.expiry = freshness.StatusFresh, time.NewTimer(w.session.client.options.ReadTimeout)
 	defer w.expiry.Stop()
+	w.probe = time.AfterFunc(freshness.LimitsLease, func() { w.probeCaches(ctx) })
+	w.probe.Stop()
 	w.refusal.RefuseWithCode(lookup.CodeDeadlineExceeded, "no cache has sent the rows of the watch in time")
 	for requests <- struct{}{}; ; {
 		select {
@@ -258,21 +264,38 @@ func (w *sessionWatch) yieldState() bool {
 	}
 	changes := w.changes
 	w.changes = nil
+	// A lower budget is not that of a lease.
+	hasLease := status == freshness.StatusFresh && limits.Budget >= freshness.LimitsLease
+	if hasLease {
+		w.isBusy.Store(true)
+		w.probe.Reset(freshness.LimitsLease / 2)
+	}
 	shouldContinue := w.yield(State{
 		Rows: w.rows, Changes: changes, AsOf: uint64(w.watermark.AsOf), Age: age, TTL: limits.ComputeTTL(status, age),
 		MeasuredAt: measuredAt, Degraded: status == freshness.StatusDegraded,
 	}, nil)
-	// A lower budget is not that of a lease.
-	if status == freshness.StatusFresh && limits.Budget >= freshness.LimitsLease {
+	if hasLease {
+		w.isBusy.Store(false)
+		w.probe.Stop()
 		w.allowRenewal(limits.Budget-age, w.session.client.clock.Now().Sub(now))
 	}
 	return shouldContinue
 }
 
+// probeCaches finds out whether a cache answers, in place of the polls that a busy caller does not send.
+func (w *sessionWatch) probeCaches(ctx context.Context) {
+	if w.isBusy.Load() && ctx.Err() == nil {
+		w.session.client.router.ProbeCaches(ctx)
+		w.probe.Reset(rowwatch.MaxInterval)
+	}
+}
+
 // allowRenewal delays the report of an expiry until a poll can have renewed the lease, because none is sent while the
-// caller is busy. The delay is at most busyDuration, and changes no label.
+// caller is busy. The delay is at most busyDuration, ends one lease after a cache last answered, and changes no label.
 func (w *sessionWatch) allowRenewal(ttl, busyDuration time.Duration) {
-	timeout := min(busyDuration, rowwatch.MaxInterval+w.session.client.options.ReadTimeout)
+	owner := w.session.client
+	silence := min(busyDuration, owner.router.MeasureSilence())
+	timeout := min(busyDuration, rowwatch.MaxInterval+owner.options.ReadTimeout, freshness.LimitsLease-silence)
 	if busyDuration > freshness.LimitsLease/2 && timeout > ttl-busyDuration {
 		w.expiry.Reset(timeout)
 	}

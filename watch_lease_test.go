@@ -47,7 +47,7 @@ func checkSlowWatcher(t *testing.T, busyDuration time.Duration) {
 		}
 		require.NoError(t, err, "state_count=%d", stateCount)
 		require.LessOrEqual(t, state.TTL, freshness.LimitsLease)
-		refusalDeadline = time.Now().Add(max(state.TTL, busyDuration+time.Second+readTimeout))
+		refusalDeadline = time.Now().Add(max(state.TTL, busyDuration))
 		if stateCount++; stateCount == expectedStateCount {
 			stopCache()
 		}

@@ -43,7 +43,9 @@ type Router struct {
 	routes   atomic.Pointer[RouteTable]
 	// settingsMoment is the freshness.Moment at which routes last counted as current.
 	settingsMoment atomic.Uint64
-	hotSlots       hotSlots
+	// probedAt is the clock.Time at which ProbeCaches last got an answer.
+	probedAt atomic.Int64
+	hotSlots hotSlots
 
 	// refreshLock is a mutex that a waiter can abandon. It guards the other refresh fields and seedAddresses.
 	refreshLock chan struct{}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/client/routing"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
@@ -32,6 +33,21 @@ const (
 )
 
 var errClosed = fmt.Errorf("%w: the client is closed", ErrUnavailable)
+
+// ProbeCaches asks for an answer of any cache, unless it has had one within rowwatch.MaxInterval.
+func (r *Router) ProbeCaches(ctx context.Context) {
+	if r.MeasureSilence() >= rowwatch.MaxInterval && r.RefreshRoutes(ctx) == nil {
+		r.probedAt.Store(int64(r.clock.Now()))
+	}
+}
+
+// MeasureSilence returns the time since ProbeCaches last got an answer.
+func (r *Router) MeasureSilence() time.Duration {
+	if probedAt := r.probedAt.Load(); probedAt != 0 {
+		return r.clock.Now().Sub(clock.Time(probedAt))
+	}
+	return freshness.UnknownAge
+}
 
 // Watcher keeps one watch open on some cache, and moves it when that fails, falls silent or lags. It belongs to one
 // goroutine at a time.
