@@ -7,7 +7,7 @@ Each was checked against the code by reading. The stronger promise wins where th
 
 | subject | outcome |
 | --- | --- |
-| A watch during a reload | **Open,** with the script `outdated-table-refuses-watch`. Keys age and degrade. A watch keeps its last state for its TTL, and is then refused. |
+| A watch during a reload | [Fixed](bugs/outdated-table-refuses-watch.md). A watch ages and degrades as its keys do. |
 | Rolling back; old Go clients | Both exceptions were of the upgrade from cd0fa5f. The promises hold from 681ca51c on, as the page now says. |
 | Overwrites | The promise covers pauses within the cluster. A stock client's write that is delayed before it reaches the cache stays a [limit](limits-without-a-fix.md). |
 | Other tables | **Open,** with the script `bulk-insert-ages-other-tables`. PostgreSQL decodes one stream. |

@@ -132,8 +132,7 @@ func (w *rowWatch) ReadUpdate(ctx context.Context, interval time.Duration) (roww
 }
 
 // followLayout checks the access under the settings from which the next watermark derives.
-func (w *rowWatch) followLayout() error {
-	current := w.cache.layout.Load()
+func (w *rowWatch) followLayout(current *layout) error {
 	if w.plan != nil && w.plan.layout == current {
 		for _, route := range w.plan.routes {
 			if err := w.authorize(route.Table); err != nil {
@@ -147,7 +146,7 @@ func (w *rowWatch) followLayout() error {
 		return err
 	}
 	if w.plan != nil {
-		if !next.continuesFrom(w.plan) || !w.load.isComplete() {
+		if !next.continuesFrom(w.plan) || !w.load.isComplete() || w.load.isOutdated {
 			w.discardState()
 		}
 		w.plan.releaseFeeds()
@@ -163,8 +162,9 @@ func (w *rowWatch) appendSteps(ctx context.Context, dueAt clock.Time) (<-chan st
 		w.waitForSettings(dueAt, awaitedSettingsReason)
 		return nil, nil
 	}
-	if err := w.followLayout(); err != nil {
-		if reason := c.env.DescribeUnconfirmedTable(err); reason != "" {
+	current := c.layout.Load()
+	if err := w.followLayout(current); err != nil {
+		if reason := w.describeUnconfirmedTable(current, err); reason != "" {
 			w.waitForSettings(dueAt, reason)
 			return nil, nil
 		}
@@ -182,7 +182,14 @@ func (w *rowWatch) appendSteps(ctx context.Context, dueAt clock.Time) (<-chan st
 		w.refuseIfDue(dueAt, cause)
 		return observed.progressChanged, nil
 	}
+	outdatedReason := w.describeOutdatedTable()
+	if w.load.isOutdated != (outdatedReason != "") {
+		w.discardState()
+	}
 	if w.queue != nil && w.load.isComplete() {
+		if w.load.isOutdated {
+			return w.passOutdatedState(ctx, outdatedReason, dueAt)
+		}
 		return w.passChanges(ctx, &observed, dueAt)
 	}
 	if w.awaitsLoadSlot || observed.now < w.retryAt {
@@ -190,7 +197,7 @@ func (w *rowWatch) appendSteps(ctx context.Context, dueAt clock.Time) (<-chan st
 		return nil, nil
 	}
 	if w.queue == nil {
-		w.beginLoad()
+		w.beginLoad(outdatedReason != "")
 	} else if w.queue.IsBroken() {
 		return w.handleBrokenQueue(ctx, dueAt)
 	}
@@ -214,6 +221,22 @@ func (w *rowWatch) appendSteps(ctx context.Context, dueAt clock.Time) (<-chan st
 		return nil, nil
 	}
 	return w.appendSteps(ctx, dueAt)
+}
+
+// describeUnconfirmedTable returns the reason for a refusal that replaces err, or "". A watch can come from a cache
+// with later settings, so an unknown table ends it only once a watermark from after its opening confirms current.
+func (w *rowWatch) describeUnconfirmedTable(current *layout, err error) string {
+	env := w.cache.env
+	if reason := env.DescribeUnconfirmedTable(err); reason != "" || w.plan != nil || !errors.Is(err, config.ErrUnknownTable) {
+		return reason
+	}
+	tracker := current.getBaseDataset().rows.Tracker
+	tracker.RequestPace(freshness.PaceWatch, env.Clock.Now(), paceDurations[freshness.PaceWatch])
+	progress, _ := tracker.Watch()
+	if progress.IsUsableUnder(current.settings) && progress.Newest.Moment.IsAfter(w.openedAt) {
+		return ""
+	}
+	return "settings not confirmed since the watch began, and under the cache's own: " + err.Error()
 }
 
 func (w *rowWatch) waitForSettings(dueAt clock.Time, reason string) {

@@ -44,6 +44,10 @@ type watchLoad struct {
 	page           lookup.Range
 	// rowsBytes is the memory that rows keeps until it is empty.
 	byteCount, rowsBytes int
+	// isOutdated says that the load began while a table was outdated. Its reads then have the watch's own floor, and
+	// earliest is the answer whose validity ends first (see passOutdatedState).
+	isOutdated bool
+	earliest   lookup.Answer
 }
 
 func (l *watchLoad) isComplete() bool { return len(l.rows)+len(l.prefixes) == 0 }
@@ -60,13 +64,17 @@ func (l *watchLoad) setRows(rows []watchTarget, kind readKind) {
 }
 
 // beginLoad subscribes to every feed.
-func (w *rowWatch) beginLoad() {
+func (w *rowWatch) beginLoad(isOutdated bool) {
 	p := w.plan
 	w.queue = &fanout.Queue{Budget: &w.cache.watches.queueBudget, Signals: w.signals}
 	w.queue.Tables, w.queue.Views = p.listDependencies()
-	w.load = watchLoad{floors: map[*dataset]freshness.CommitIndex{}, rows: p.keys, prefixes: p.prefixes}
+	w.load = watchLoad{floors: map[*dataset]freshness.CommitIndex{}, rows: p.keys, prefixes: p.prefixes, isOutdated: isOutdated}
 	for _, feed := range p.feeds {
-		w.load.floors[feed.dataset] = max(w.load.floors[feed.dataset], w.minAsOf, feed.Subscribe(w.queue, feed.selectors))
+		floor := w.minAsOf
+		if position := feed.Subscribe(w.queue, feed.selectors); !isOutdated {
+			floor = max(floor, position)
+		}
+		w.load.floors[feed.dataset] = max(w.load.floors[feed.dataset], floor)
 	}
 	w.needsReset = w.hasSentRows
 }
@@ -167,7 +175,7 @@ func (w *rowWatch) readPage(ctx context.Context) *lookup.Answer {
 		w.failedTargetIndex = target.index
 		return answer
 	}
-	w.minAsOf = max(w.minAsOf, answer.ValidFrom)
+	w.recordValidity(answer)
 	var computedRows []watchTarget
 	var keys lookup.Arena
 	rowCount, _, lastSuffix := lookup.Page(answer.Value).MeasureRows()
@@ -189,6 +197,14 @@ func (w *rowWatch) readPage(ctx context.Context) *lookup.Answer {
 	l.setRows(computedRows, readListedRows)
 	w.readBytes += l.rowsBytes
 	return nil
+}
+
+// recordValidity takes each answer of a load.
+func (w *rowWatch) recordValidity(answer *lookup.Answer) {
+	w.minAsOf = max(w.minAsOf, answer.ValidFrom)
+	if l := &w.load; l.isOutdated && (l.earliest.State != lookup.StateAnswered || answer.ValidThrough < l.earliest.ValidThrough) {
+		l.earliest = lookup.Answer{State: lookup.StateAnswered, AsOf: answer.AsOf, ValidThrough: answer.ValidThrough, Moment: answer.Moment}
+	}
 }
 
 // addRow takes version zero for an absence.
@@ -265,7 +281,7 @@ func (w *rowWatch) readRows(ctx context.Context) *lookup.Answer {
 	}
 	for i := range batch.Items {
 		if item := &batch.Items[i]; item.State == lookup.StateAnswered {
-			if w.minAsOf = max(w.minAsOf, item.ValidFrom); item.Found || l.kind != readListedRows {
+			if w.recordValidity(&item.Answer); item.Found || l.kind != readListedRows {
 				w.addRow(targets[i], item.Value, item.Version)
 			}
 		}

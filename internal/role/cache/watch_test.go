@@ -242,3 +242,48 @@ func TestUnknownTableIsInvalidOnlyUnderConfirmedSettings(t *testing.T) {
 		require.ErrorIs(t, err, config.ErrUnknownTable)
 	})
 }
+
+func TestUnknownTableEndsNoWatchBeforeALaterWatermark(t *testing.T) {
+	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+		time.Sleep(settleDelay)
+		// No budget is shorter, so the cache does not count as cut off.
+		setLag(c.replicas, time.Second)
+		w := c.openWatch("refund:1")
+		w.applyUpdate()
+		require.Equal(t, lookup.StateRefused, w.last.State)
+		require.False(t, w.last.Code.IsFinal())
+		_, err := w.ReadUpdate(t.Context(), time.Minute)
+		require.ErrorIs(t, err, config.ErrUnknownTable)
+	})
+}
+
+func TestWatchOfOutdatedTableAgesAsItsKeysDo(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		valid := c.model.commitWrite("_table:price", "", "_table:stock", "", "_table:order", "", "stock:a", "1", "order:a", "1")
+		time.Sleep(settleDelay)
+		earlier, mixed := c.openWatch("stock:a", "stock:absent"), c.openWatch("stock:a", "order:a")
+		earlier.readThrough(valid)
+		outdated := tablestatus.Status{Cause: "DDL", LastValid: tablestatus.Interval{From: valid, Through: valid}}
+		c.model.commitWrite("_table:stock", string(outdated.Encode()), "order:a", "2")
+		// The budget of stock is 3 s, and its max_stale is 30 s.
+		for _, expected := range []freshness.Status{freshness.StatusFresh, freshness.StatusDegraded, freshness.StatusRefused} {
+			time.Sleep([...]time.Duration{
+				freshness.StatusFresh: settleDelay, freshness.StatusDegraded: 5 * time.Second, freshness.StatusRefused: 30 * time.Second,
+			}[expected])
+			for _, w := range []*testWatcher{earlier, c.openWatch("stock:a")} {
+				w.applyUpdate()
+				status, _ := w.last.Classify(c.model.clock.Now(), 0)
+				require.Equal(t, expected, status, w.last.Reason)
+				require.LessOrEqual(t, w.state.AsOf, valid)
+			}
+			// The cache has no version of order:a at which stock is valid.
+			mixed.applyUpdate()
+			require.Equal(t, lookup.StateRefused, mixed.last.State)
+		}
+		reloaded := c.model.commitWrite("_table:stock", "", "stock:a", "2")
+		for _, w := range []*testWatcher{earlier, mixed} {
+			w.readThrough(reloaded)
+			require.True(t, w.isFresh())
+		}
+	})
+}
