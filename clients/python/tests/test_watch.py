@@ -93,6 +93,33 @@ class WatchTest(unittest.IsolatedAsyncioTestCase):
                 waiter.cancel()
                 await watch.close()
 
+    async def test_faster_local_clock_shortens_the_probe_interval(self) -> None:
+        fields = {"status": "fresh", "as_of": 1, "age_ms": 0, "ttl_ms": 600_000, "held_ms": 0}
+        probes = asyncio.Semaphore(0)
+
+        async def serve_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with closing(writer), suppress(ConnectionError):
+                is_stream = b"/v1/watch?" in await reader.read(4096)
+                writer.write(b"HTTP/1.0 200 OK\r\nFreshpath-Clock-Id: a\r\nFreshpath-Clock-Ms: 0\r\n\r\n")
+                while is_stream:
+                    writer.write(f"event: watermark\ndata: {json.dumps(fields)}\n\n".encode())
+                    await writer.drain()
+                    await asyncio.sleep(0.1)
+                probes.release()
+
+        async with await asyncio.start_server(serve_request, "127.0.0.1") as server:
+            options = freshpath.HttpOptions([f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"])
+            watch = Watch(options, "", [], 0, 0.004, lambda _: None)
+            waiter = asyncio.create_task(watch.wait_for_item())
+            try:
+                # At the regular interval of 10 s, the fourth probe follows after 30 s.
+                async with asyncio.timeout(25):
+                    for _ in range(4):
+                        await probes.acquire()
+            finally:
+                waiter.cancel()
+                await watch.close()
+
     async def test_invalid_floor_is_reported_after_another_refusal(self) -> None:
         fields = {"status": "refused", "refusal_code": "unavailable", "reason": "no state"}
 

@@ -8,7 +8,7 @@ import {
 } from "./event-stream.js";
 import type { CommitIndex } from "./indexes.js";
 import { decodeKey, type Row } from "./pages.js";
-import { Watermark, type ClockReading, type Label, type WatermarkFields } from "./watermarks.js";
+import { measureFreezeMs, Watermark, type ClockReading, type Label, type WatermarkFields } from "./watermarks.js";
 
 const retryDelayMs = 250;
 // A cache sends a watermark after half of the last one's TTL, and at least in each maxSilenceMs.
@@ -275,6 +275,8 @@ export class Watch {
       const budgetMs = this.#latest?.budgetMs ?? 0;
       intervalMs = Math.min(probeBudgetCount * budgetMs || maxSilenceMs, maxProbeIntervalMs);
       if (reading?.clockId === stream.clockId) {
+        // A time daemon may be slewing this host's clock, which adds ten times as much to an age as drift.
+        if (measureFreezeMs(lastReading, reading, this.maxDrift) > 0) intervalMs *= missedProbeIntervalShare;
         this.#addReading((lastReading = reading));
       } else if (budgetMs > 0) {
         if (2 * this.maxDrift * lastReading.measureMs() > maxDriftBudgetShare * budgetMs) return;

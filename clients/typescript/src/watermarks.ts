@@ -13,7 +13,7 @@ export interface ClockReading {
 const clockRoundingMs = 2;
 
 /** Returns how long the cache's clock has certainly stood still between two readings. Its ages omit that time. */
-function measureFreezeMs(earlier: ClockReading, later: ClockReading, maxDrift: number): number {
+export function measureFreezeMs(earlier: ClockReading, later: ClockReading, maxDrift: number): number {
   if (earlier === later) return 0;
   const elapsedMs = earlier.measureMs() - later.measureMs() - (earlier.roundTripMs ?? 0);
   const countedMs = later.clockMs - earlier.clockMs + clockRoundingMs;

@@ -101,6 +101,26 @@ await test("a cache of another cluster ends the watch", { timeout: 20_000 }, asy
   assert.deepEqual(hashes, []);
 });
 
+// At the regular interval of 10 s, the fourth probe follows after 30 s.
+await test("a faster local clock shortens the probe interval", { timeout: 25_000 }, async (context) => {
+  const fields = { status: "fresh", as_of: 1, age_ms: 0, ttl_ms: 600_000, held_ms: 0 };
+  let probeCount = 0;
+  const server = createHttpServer((request, response) => {
+    response.setHeader("Freshpath-Clock-Id", "a").setHeader("Freshpath-Clock-Ms", 0).flushHeaders();
+    if (request.url === "/v1/watch/clock") {
+      if (++probeCount === 4) server.emit("finished");
+      return void response.end();
+    }
+    const timer = setInterval(() => response.write(`event: watermark\ndata: ${JSON.stringify(fields)}\n\n`), 100);
+    response.on("close", () => clearInterval(timer));
+  }).listen(0, "127.0.0.1");
+  const stopped = new AbortController();
+  context.after(() => (stopped.abort(), server.close().closeAllConnections()));
+  await once(server, "listening");
+  createWatch(server).iterateItems(() => undefined, stopped.signal).next().catch(() => undefined);
+  await once(server, "finished");
+});
+
 // Each stream ends before its regular first probe.
 await test("a slow reply causes a clock probe at once", { timeout: 20_000 }, async (context) => {
   const server = createHttpServer((request, response) => {

@@ -18,7 +18,7 @@ from ._errors import FreshpathError, RefusalCode, StaleError
 from ._event_stream import REPLY_TIMEOUT_SECONDS, EventReader, HttpOptions, convert_failure, send_request
 from ._http import HttpRequest
 from ._pages import Row
-from ._watermarks import ClockReading, Watermark, date_watermark
+from ._watermarks import ClockReading, Watermark, date_watermark, measure_freeze_ms
 
 RETRY_DELAY_SECONDS = 0.25
 # A cache sends a watermark after half of the last one's TTL, and at least in each MAX_SILENCE_SECONDS.
@@ -197,6 +197,9 @@ class Watch:
                 drift_seconds = 2 * self._max_drift * last_reading.since_request.measure_seconds()
                 if drift_seconds > MAX_DRIFT_BUDGET_SHARE * budget_seconds:
                     return
+                interval_seconds *= MISSED_PROBE_INTERVAL_SHARE
+            elif measure_freeze_ms(previous_reading, last_reading, self._max_drift) > 0:
+                # A time daemon may be slewing this host's clock, which adds ten times as much to an age as drift.
                 interval_seconds *= MISSED_PROBE_INTERVAL_SHARE
 
     def _record_loop_turn(self) -> None:
