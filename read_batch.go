@@ -2,6 +2,7 @@ package freshpath
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -254,7 +255,12 @@ func (c *Client) confirmLimits(ctx context.Context, state *readState, now clock.
 	timeout := c.options.ReadTimeout - now.Sub(state.startedAt)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	isConfirmed := timeout > 0 && c.router.RefreshRoutes(ctx) == nil
+	// A description can time out behind the replies of other reads.
+	err := context.DeadlineExceeded
+	for errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		err = c.router.RefreshRoutes(ctx)
+	}
+	isConfirmed := err == nil
 	routes := c.router.GetRoutes()
 	for i := range state.batch.Items {
 		item, current := &state.batch.Items[i], routes.FindTable([]byte(state.tables[i].Name))

@@ -80,6 +80,7 @@ func DialRouter(ctx context.Context, options RouterOptions) (*Router, error) {
 		return nil, err
 	}
 	r.Pool = routing.NewPool(r.endpoint, wire.ServiceClient, r.clock)
+	r.Pool.ReadTimeout = options.ReadTimeout
 	r.Pool.IsStarting.Store(true)
 	defer r.Pool.IsStarting.Store(false)
 	startedAt := time.Now()

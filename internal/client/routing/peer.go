@@ -287,6 +287,17 @@ func (p *Peer) runConnection(ctx context.Context) error {
 	return err
 }
 
+// waitForPing repeats a ping that times out behind other replies, for as long as those can still end a read.
+func (p *Peer) waitForPing(caller *wire.Caller) error {
+	for startedAt := time.Now(); ; {
+		err := p.sendPing(caller)
+		if !errors.Is(err, context.DeadlineExceeded) || time.Since(startedAt) >= p.pool.ReadTimeout ||
+			min(caller.MeasureSilence(), caller.MeasureFrameStall()) >= pingTimeout {
+			return err
+		}
+	}
+}
+
 // sendPing waits for the reply, which measures the round trip.
 func (p *Peer) sendPing(caller *wire.Caller) error {
 	ctx, cancel := p.pool.endpoint.Stalls.WithTimeout(p.pool.ctx, pingTimeout)
@@ -303,7 +314,7 @@ func (p *Peer) detectSilence(caller *wire.Caller) error {
 		return nil
 	}
 	pingErrors := make(chan error, 1)
-	go func() { pingErrors <- p.sendPing(caller) }()
+	go func() { pingErrors <- p.waitForPing(caller) }()
 	timeout, pingedAt := minSilence+p.estimateMaxLatency(), time.Now()
 	for delay := timeout; !p.IsSilent(); delay = time.Since(pingedAt) / 4 {
 		startedAt := time.Now()

@@ -24,6 +24,8 @@ type Pool struct {
 	RetryBudget RetryBudget
 	// IsStarting gives new dials StartDialTimeout instead of wire.DialTimeout.
 	IsStarting atomic.Bool
+	// ReadTimeout is that of a client's reads, or zero. It is set before the first GetPeer.
+	ReadTimeout time.Duration
 
 	endpoint *wire.Endpoint
 	service  wire.Service
