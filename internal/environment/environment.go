@@ -48,7 +48,9 @@ type Environment struct {
 	Admission  admission.Controller
 	WriteDelay WriteDelay
 	// ApplyQueues tells subscribers whether a lag is this node's own.
-	ApplyQueues    stream.ApplyQueues
+	ApplyQueues stream.ApplyQueues
+	// LocalPublisher is set by the role, if it serves streams.
+	LocalPublisher stream.LocalPublisher
 	DecodeFailures stream.DecodeFailures
 
 	FileSystem    vfs.FS

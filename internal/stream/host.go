@@ -46,11 +46,12 @@ type Host struct {
 
 	// Self has the region and the role by which upstreams are selected.
 	Self topology.Node
-	// Validity, SavedWatermarks, ApplyQueues and DecodeFailures are shared by the streams of the process.
+	// Validity, SavedWatermarks, ApplyQueues, DecodeFailures and LocalPublisher are shared by the streams of the process.
 	Validity        *Validity
 	ApplyQueues     *ApplyQueues
 	DecodeFailures  *DecodeFailures
 	SavedWatermarks *SavedWatermarks
+	LocalPublisher  *LocalPublisher
 	Logger          *slog.Logger
 	// Topology makes the Follower list its candidates whenever it changes, and not only once a second.
 	Topology *watch.Value[*topology.Map]

@@ -50,6 +50,8 @@ type streamState struct {
 	backlog time.Duration
 	// isPrompt is Status.isPrompt of the upstream.
 	isPrompt bool
+	// feedsCandidate says that a candidate subscribes to this node.
+	feedsCandidate bool
 }
 
 // selector chooses the upstream of a Follower. It is a pure state machine.
@@ -193,6 +195,10 @@ func (s *selector) updateHysteresis() {
 }
 
 func (s *selector) isReturnDue(o *observation) bool {
+	// Any other node may then receive its changes from this one, and is young only until both form a cycle.
+	if s.feedsCandidate && o.Node.Role != topology.RoleSource {
+		return false
+	}
 	delay := s.returnDelay
 	if o.isOnProbation {
 		delay = max(delay, probationDuration)

@@ -4,11 +4,28 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
+
+// LocalPublisher lets the Followers of a node see the subscribers of its Publisher. The zero value has none.
+type LocalPublisher struct{ atomic.Pointer[Publisher] }
+
+// hasSubscriber reports whether isSelected accepts the name of a node that subscribes to dataset. l may be nil.
+func (l *LocalPublisher) hasSubscriber(dataset string, isSelected func(name string) bool) bool {
+	if l == nil || l.Load() == nil {
+		return false
+	}
+	p := l.Load()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.ContainsFunc(p.subscribers, func(s *publication) bool {
+		return s.request.Dataset == dataset && s.conn.Peer.Name != p.Name && isSelected(s.conn.Peer.Name)
+	})
+}
 
 func (p *Publisher) addSubscriber(added *publication, feed Feed) {
 	added.partition = &partition{feed: feed, filter: added.request.Filter, tail: change.NewTail(0, partitionTailBytes)}

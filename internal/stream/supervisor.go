@@ -140,6 +140,9 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 		}
 	}
 	state.position = s.getReceivedPosition()
+	// A stream on its first candidate has none to return to.
+	state.feedsCandidate = s.selector.current != nil && s.selector.current.rank > 0 &&
+		s.host.LocalPublisher.hasSubscriber(s.Request.Dataset, func(name string) bool { return s.selector.findObservation(name) != nil })
 	return state, isBusy
 }
 

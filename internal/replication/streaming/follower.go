@@ -29,7 +29,7 @@ func NewFollower(env *environment.Environment, pool *routing.Pool, options strea
 		RecordWait: env.WriteDelay.RecordWait, GetWriteDelay: env.WriteDelay.GetOwn,
 		GetBulkPause:    env.WriteDelay.GetOwnBulkPause,
 		CreateSpoolFile: node.createSpoolFile, ReportConflict: node.reportConflict, ApplyQueues: &env.ApplyQueues,
-		DecodeFailures: &env.DecodeFailures,
+		DecodeFailures: &env.DecodeFailures, LocalPublisher: &env.LocalPublisher,
 	}
 	if options.Request.Dataset == stream.BaseDataset {
 		// A cache needs a replica of its own slots anyway, for its fills.

@@ -17,6 +17,7 @@ func NewPublisher(env *environment.Environment, findFeed func(*stream.Request) (
 		GetQueueingDelay: env.WriteDelay.GetOwn, SetSubscriberDelay: env.WriteDelay.SetSubscribers,
 		HasLongLogs: env.Self.Role != topology.RoleView && env.Self.Role != topology.RoleCache,
 	})
+	env.LocalPublisher.Store(publisher)
 	metrics := promauto.With(env.Metrics)
 	metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "freshpath_stream_sent_bytes_total",

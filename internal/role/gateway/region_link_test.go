@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/client/routing"
+	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -208,5 +209,27 @@ func TestGatewaysCrossRegionsPastLaggingMember(t *testing.T) {
 		c := startLinkCluster(t, 25)
 		c.setLag([]string{"source-r2-0"}, 8*time.Second)
 		c.requireLimits(20*time.Second, 2, 1250*time.Millisecond)
+	})
+}
+
+func TestUpstreamsFormNoCycleWhileOnlyReplicasReachOtherRegions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLinkCluster(t, 5)
+		isolatedNames := append([]string{"source-r2-0"}, limitedGateways...)
+		c.DelayLinks([]string{"source-r1-0", "gateway-r1-0", "gateway-r1-1", "replica-r1-0"}, isolatedNames, fault.Delay{Duration: time.Hour})
+		time.Sleep(5 * time.Second)
+		c.requireLimits(20*time.Second, 1, 400*time.Millisecond)
+
+		c.HealFaults()
+		time.Sleep(15 * time.Second)
+		for name, n := range c.nodes {
+			switch n.env.Self.Role {
+			case topology.RoleGateway:
+				require.Equal(t, topology.RoleSource, n.follower.GetUpstream().Role, name)
+			case topology.RoleReplica:
+				require.Equal(t, topology.RoleGateway, n.follower.GetUpstream().Role, name)
+			}
+		}
+		c.requireLimits(time.Second, 1, 400*time.Millisecond)
 	})
 }
