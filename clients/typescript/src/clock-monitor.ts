@@ -13,6 +13,14 @@ export interface Freeze { detectedAtMs: number; lostMs: number }
 /** A reading that the cache took between the local times sentAtMs and receivedAtMs. */
 interface Reference { clockMs: number; sentAtMs: number; receivedAtMs: number; freezes: readonly Freeze[] }
 
+/** Adds one freeze to its successor: the one that raises the ages that reach back to that by the least factor. */
+function mergeFreezes(freezes: readonly Freeze[], clockMs: number): Freeze[] {
+  const costs = freezes.slice(1).map((later, index) => freezes[index].lostMs / Math.max(1, clockMs - later.detectedAtMs));
+  const index = costs.indexOf(Math.min(...costs));
+  const merged = { ...freezes[index + 1], lostMs: freezes[index].lostMs + freezes[index + 1].lostMs };
+  return [...freezes.slice(0, index), merged, ...freezes.slice(index + 2)];
+}
+
 export class ClockMonitor {
   readonly #references = new Map<number, Reference>();
 
@@ -33,9 +41,7 @@ export class ClockMonitor {
     if (localMs > maxLocalMs) {
       const countedMs = Math.min(cacheMs, cacheMs / (1 + maxDrift)) - roundingMs;
       freezes = [...freezes, { detectedAtMs: clockMs, lostMs: (receivedAtMs - previous.sentAtMs) / (1 - maxDrift) - countedMs }];
-      if (freezes.length > maxFreezeCount) {
-        freezes = [{ ...freezes[1], lostMs: freezes[0].lostMs + freezes[1].lostMs }, ...freezes.slice(2)];
-      }
+      if (freezes.length > maxFreezeCount) freezes = mergeFreezes(freezes, clockMs);
     } else if (receivedAtMs - previous.receivedAtMs > maxLocalMs) {
       // The reply is late, possibly by a freeze while the request was open. As a reference it would hide that.
       return freezes;

@@ -13,7 +13,7 @@ import (
 const (
 	// referenceInterval is the least time between two references of a ClockMonitor, each of which is an allocation.
 	referenceInterval = 100 * time.Millisecond
-	// maxFreezeCount bounds the freezes of a ClockMonitor. The oldest two are merged, which only raises ages.
+	// maxFreezeCount bounds the freezes of a ClockMonitor. Beyond it two are merged, which only raises ages.
 	maxFreezeCount    = 8
 	clockReadingBytes = 16
 	// ClockFieldBytes is the size of the field of a ClockReading, with a tag below 128.
@@ -126,12 +126,27 @@ func (m *ClockMonitor) selectReference(previous *clockReference, reading ClockRe
 		lostDuration := computeUpperBound(next.latestAt.Sub(previous.earliestAt)) - min(cacheInterval, computeLowerBound(cacheInterval))
 		next.freezes = append(slices.Clone(next.freezes), clockFreeze{reading.Time, min(max(0, lostDuration), maxKnownAge)})
 		if len(next.freezes) > maxFreezeCount {
-			next.freezes[1].lostDuration = min(next.freezes[0].lostDuration+next.freezes[1].lostDuration, maxKnownAge)
-			next.freezes = next.freezes[1:]
+			next.freezes = mergeFreezes(next.freezes, reading.Time)
 		}
 	} else if computeLowerBound(next.latestAt.Sub(previous.latestAt)) > computeUpperBound(cacheInterval) {
 		// The reply is late, possibly by a freeze while the request was open. As a reference it would hide that.
 		return previous
 	}
 	return new(next)
+}
+
+// mergeFreezes adds one freeze to its successor: the one that raises the ages that reach back to that by the least
+// factor. An old, long freeze thus joins no recent one.
+func mergeFreezes(freezes []clockFreeze, now clock.Time) []clockFreeze {
+	computeCost := func(i int) float64 {
+		return float64(freezes[i].lostDuration) / float64(max(time.Millisecond, now.Sub(freezes[i+1].detectedAt)))
+	}
+	index := 0
+	for i := range len(freezes) - 1 {
+		if computeCost(i) < computeCost(index) {
+			index = i
+		}
+	}
+	freezes[index+1].lostDuration = min(freezes[index].lostDuration+freezes[index+1].lostDuration, maxKnownAge)
+	return slices.Delete(freezes, index, index+1)
 }

@@ -47,12 +47,17 @@ func TestClockMonitorAddsFreezesToEarlierAges(t *testing.T) {
 	for count := range 2 * maxFreezeCount {
 		repeatedFreezes = append(repeatedFreezes, reply{3 * (count + 1), 3 * (count + 1), 100, 0, 3 * (count + 1)})
 	}
+	laterFreezes := []reply{{60, 60, 100, 0, 60}, {3660, 3660, 3700, 0, 0}}
+	for count := 1; count <= 2*maxFreezeCount; count++ {
+		laterFreezes = append(laterFreezes, reply{3660 + 2*count, 3660 + 2*count, 3700 + count, 20, 20 + count})
+	}
 	for name, replies := range map[string][]reply{
 		"freeze":                 {{7, 7, 101, 1, 7}, {8, 8, 102, 2, 8}, {9, 9, 103, 1, 1}},
 		"restore of memory":      {{7, 7, 90, 1, 18}, {9, 9, 92, 1, 1}},
 		"open requests":          {{1, 7, 101, 1, 1}, {1, 7, 101, 1, 1}, {8, 8, 102, 2, 8}},
 		"freeze before that age": {{7, 7, 101, 1, 7}, {17, 17, 105, 2, 8}, {17, 17, 105, 5, 17}},
 		"repeated freezes":       repeatedFreezes,
+		"after an old freeze":    laterFreezes,
 	} {
 		t.Run(name, func(t *testing.T) {
 			localClock := &manualClock{}

@@ -1,6 +1,7 @@
 """Detects that the clock of a cache has stood still between two replies (journal/client-clock-monitor.md)."""
 
 import time
+from itertools import pairwise
 from typing import NamedTuple
 
 ROUNDING_MS = 2
@@ -26,6 +27,14 @@ class Reference(NamedTuple):
     freezes: tuple[Freeze, ...]
 
 
+def merge_freezes(freezes: tuple[Freeze, ...], clock_ms: int) -> tuple[Freeze, ...]:
+    """Add one freeze to its successor: the one that raises the ages that reach back to that by the least factor."""
+    costs = [earlier.lost_ms / max(1, clock_ms - later.detected_at_ms) for earlier, later in pairwise(freezes)]
+    index = costs.index(min(costs))
+    earlier, later = freezes[index : index + 2]
+    return (*freezes[:index], Freeze(later.detected_at_ms, earlier.lost_ms + later.lost_ms), *freezes[index + 2 :])
+
+
 class ClockMonitor:
     """It needs no lock: if a thread overwrites a detection, the next reply repeats that."""
 
@@ -49,7 +58,7 @@ class ClockMonitor:
             counted_ms = min(cache_ms, cache_ms / (1 + max_drift)) - ROUNDING_MS
             freezes += (Freeze(clock_ms, (now_ms - previous_sent_at_ms) / (1 - max_drift) - counted_ms),)
             if len(freezes) > MAX_FREEZE_COUNT:
-                freezes = (Freeze(freezes[1].detected_at_ms, freezes[0].lost_ms + freezes[1].lost_ms), *freezes[2:])
+                freezes = merge_freezes(freezes, clock_ms)
         elif now_ms - previous_received_at_ms > max_local_ms:
             # The reply is late, possibly by a freeze while the request was open. As a reference it would hide that.
             return freezes
