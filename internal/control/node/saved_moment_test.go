@@ -109,5 +109,9 @@ cache: {max_memory: 1MiB}`)}), "head", "cache")
 		require.NoError(t, results[0].Err)
 		require.True(t, results[0].Degraded)
 		require.InDelta(t, 15250*time.Millisecond, results[0].Age, float64(time.Second))
+		for _, err := range c.dialSession("cache").Watch(t.Context(), []freshpath.Target{freshpath.Key("price:a")}) {
+			require.NoError(t, err)
+			break
+		}
 	})
 }
