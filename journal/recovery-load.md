@@ -60,6 +60,18 @@ A handshake that a power loss had cut off hung for those 10 s. A handshake now h
 
 Only a *returned* node ends its region's backoff, and only with a prompt handshake: in a collapse, the caches of other shards answer all the time. Nodes still repeat a SYN every 250 ms, because they are few and a partition should end soon.
 
+A node's other dials do not use that backoff. By a reading of the code, each loop has one dial open, no read shortens its wait, and only its timeout sets its rate:
+
+| dial | timeout | wait before the next |
+| --- | --- | --- |
+| `routing.Pool` | 3 s | 0.5 to 1 s, from the second timeout |
+| Commits and escalations (`ConnectUpstreams`), heartbeats | 3 s | 100 ms |
+| Raft's lanes | 3 s | Up to 250 ms |
+| Liveness | 2.5 s | Up to 500 ms |
+| Subscriptions | 3 s, or less if another candidate is young | 250 ms for that candidate |
+
+By arithmetic, the shared backoff would save about a sixth of the dials that time out, and delay commits and elections by up to 1 s after a partition. It was not added.
+
 ## Commits
 3,000 commits a second, and four times as many from 10 to 15 s. The limit is about 55% of the spike.
 

@@ -8,3 +8,18 @@
 - **Test:** `link_share_test.go` in `internal/role/cache`, `TestRepeatedProbeHasNoEntries` and `TestFailedCrossingIsNotRepeatedWhileRelayAwaitsLargeFrame`. Each shows one rule. They have no TCP, so none shows the collapse itself.
 - **Cost:** until the region is current, about 97% of the reads past their budget are refused, also where the link could carry a third of them. A cache that mistakes slow remote caches for a congested link refuses such reads until its stream is current, or for up to 24 s after the last late ones.
 - **Still open:** after the outage of 5 s, the region was current within 10 s in 4 of 4 runs. After one of 14 s it took about 18 s, and the link was half idle for 8 of them. On saturated cores that took about 30 s, and the region then fell behind again. Those figures precede [a later start of the limit](partition-in-two-steps-stops-client-failover.md), with which the outage of 5 s can still end in a collapse. The link then stays saturated although 96% of the reads are refused, so another sender remains.
+
+## Discarding late escalation replies did not help
+These runs used four cores and sampled the region every 2 s. After the outage, replies to expired escalations took about half of the link for 8 to 10 s.
+They had been requested before the limit began, 2 to 6 s after the outage. A temporary build closed an escalation's connection once late replies had kept arriving for 460 ms.
+
+| build | seconds until every cache was current |
+| --- | --- |
+| Unchanged | 11.6, 12.2, 13.5, 14.2, 15.6, 16.5, 21.3 |
+| With the close | 13.9, 17.9, 18.1, 18.1, 20.3, 23.7 |
+
+Other tests shared the cores in several runs of both. The change was reverted. Those replies ended about 3 s earlier, but clients, delegations and crossings took the freed bandwidth.
+A new connection also looks healthy and takes further reads, while one that drains takes none.
+
+The member received only 60 to 170 KB/s for the first 10 s or more, in some samples on a link that was a third idle. It needs 200 KB/s to hold its age.
+BBR's reaction to the losses is a guess that was not tested. An earlier start of the limit was not tried again, because it has twice refused healthy reads.
