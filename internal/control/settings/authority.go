@@ -87,7 +87,7 @@ func (a *Authority) readRowVersion() (rowVersion freshness.CommitIndex) {
 
 // applyChange returns nil once the Store and the row hold the result. Applying a Change again has no effect.
 // dialedVersion is the readRowVersion from when its sender connected.
-func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersion freshness.CommitIndex) error {
+func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersion freshness.CommitIndex) (err error) {
 	a.lock <- struct{}{}
 	defer func() { <-a.lock }()
 	if ctx.Err() != nil || a.database.GetWaitingFor() != "" {
@@ -110,6 +110,9 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 	// new credential is harmless, because nobody has received its token.
 	if change.isFromOperator() && change.AddCredential == nil && dialedVersion < a.operatorVersion {
 		return errConcurrentChange
+	}
+	if change.isFromOperator() && !change.IsDryRun {
+		defer func() { err = a.confirmRefusal(ctx, err) }()
 	}
 	current := a.store.GetDocument()
 	if err := change.checkConfigVersion(current); err != nil {
@@ -240,6 +243,24 @@ func (a *Authority) writeRow(ctx context.Context, previous, document *Document) 
 	if len(value) > keyspace.MaxValueBytes {
 		return fmt.Errorf("the compressed settings have %d bytes, more than the limit of %d", len(value), keyspace.MaxValueBytes)
 	}
+	return a.commitRow(ctx, value)
+}
+
+// confirmRefusal returns result unless that is a refusal, and an earlier attempt of the Change may yet be stored. Such an
+// attempt can have passed a check that fails now. Writing the row again fails its condition, or fails behind it.
+func (a *Authority) confirmRefusal(ctx context.Context, result error) error {
+	if result == nil || errors.Is(result, errRetryable) || a.rowVersion == 0 {
+		return result
+	}
+	var value []byte
+	_, err := a.database.ReadRows([][]byte{[]byte(Key)}, func(_ int, stored []byte, _ freshness.CommitIndex) { value = slices.Clone(stored) })
+	if err != nil || value == nil || a.commitRow(ctx, value) != nil {
+		return errRetryable
+	}
+	return result
+}
+
+func (a *Authority) commitRow(ctx context.Context, value []byte) error {
 	return CommitSystemRows(ctx, a.database, &commit.Request{
 		Conditions: []commit.Condition{{Key: []byte(Key), Version: a.rowVersion}},
 		Writes:     []commit.Write{{Key: []byte(Key), Value: value}},
