@@ -7,4 +7,4 @@
 - **Fix:** an unverified watermark of the stream gives no answer, to a read or a watch. The unverified age of a fill counts only while the stream's youngest watermark is verified.
 - **Test:** `TestCacheThatRestartsDuringAnOutageIsFreshOnlyWithItsSavedWatermark`, which had expected the label, and the script `history/degraded-label-omits-freeze`.
 - **Cost:** a cache that has never had a verified watermark escalates or refuses its degrade paths until a source outage ends.
-- **What remains:** a replica that was frozen while cut off from the source does not know it. A cache that has started since, and follows another upstream, labels a miss with that replica's age. Refusing it is the reverted fix. This is inferred from the code, and has no script.
+- **Later:** [a frozen replica](frozen-replica-labels-miss.md) could still label a miss, which is fixed.

@@ -190,7 +190,7 @@ func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, 
 	d.limitFill(item, streamMoment)
 	entry, isCovered := d.coverAnswer(hash, item)
 	if !isCovered {
-		item.Moment = max(item.Moment, d.findVerifiedMoment(item.AsOf))
+		item.Moment = d.findVerifiedMoment(item.AsOf)
 	}
 	// The stream brings a later version into the window soon, and until then other reads would have to wait for it.
 	if isCovered && entry.ValidFrom <= d.rows.GetPosition() && admitsEntries {
@@ -203,6 +203,7 @@ func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, 
 }
 
 // findVerifiedMoment returns that of the state at index by the stream's own watermarks, or freshness.UnknownMoment.
+// The age that an upstream gives a fill can omit a freeze of its clock.
 func (d *dataset) findVerifiedMoment(index freshness.CommitIndex) freshness.Moment {
 	return d.cache.env.FilterMoment(d.rows.Tracker.FindWatermark(index).Moment)
 }

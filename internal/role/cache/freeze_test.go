@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -37,5 +38,30 @@ func TestFreezeInvalidatesEveryAgeUntilTheStreamMeasuresIt(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 		require.Equal(t, lookup.StateRefused, c.readKey(0, "order:a", 0).State)
 		require.Equal(t, freshness.StatusDegraded, c.readKey(0, "stock:a", 0).status)
+	})
+}
+
+// The replicas' clocks may have been frozen before the cache started.
+func TestFillFromBeforeEveryWatermarkHasNoAge(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		c.source.hasTokens.Store(false)
+		c.model.commitWrite("stock:{u1}:a", "old")
+		time.Sleep(settleDelay)
+		setLag(c.replicas, time.Hour)
+		c.model.commitWrite("stock:{u1}:a", "new")
+		time.Sleep(5 * time.Second)
+		c.restartCache(0)
+		s := c.caches[0].layout.Load().store
+		s.Lock()
+		s.maxWindowBytes = 1000
+		s.Unlock()
+		time.Sleep(5 * time.Second)
+		c.model.commitWrite("strict:large", strings.Repeat("v", 1000))
+		time.Sleep(settleDelay)
+
+		require.Equal(t, lookup.StateRefused, c.readKey(0, "stock:{u1}:a", 0).State)
+		require.Equal(t, lookup.StateRefused, c.readPage(0, "stock:{u1}:", lookup.Range{Limit: 10}, 0).State)
+		c.source.hasTokens.Store(true)
+		require.Equal(t, "new", string(c.requireFresh(0, "stock:{u1}:a", 0).Value))
 	})
 }

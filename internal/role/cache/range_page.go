@@ -191,7 +191,7 @@ func (t *tableRead) acceptPart(task *keyTask, part pagePart, mayFetchMore bool) 
 func (t *tableRead) acceptUnpatchedPart(task *keyTask, part *pagePart) {
 	answer := part.Answer
 	if part.isFill {
-		answer.Moment = max(answer.Moment, t.route.dataset.findVerifiedMoment(answer.AsOf))
+		answer.Moment = t.route.dataset.findVerifiedMoment(answer.AsOf)
 	}
 	a, page := t.newPageAssembly(task.item.Key, false), lookup.Page(answer.Value)
 	for row := range page.IterateRows {
