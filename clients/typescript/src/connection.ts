@@ -28,7 +28,7 @@ export interface Table {
   /** An earlier release omits it. */
   budget_ms?: number;
   max_stale_ms?: number;
-  /** The fingerprint of a view. An earlier release omits it. */
+  /** Identifies a view and its configuration. An earlier release omits it. */
   definition?: string;
 }
 

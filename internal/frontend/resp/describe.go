@@ -2,6 +2,7 @@ package resp
 
 import (
 	"encoding/json"
+	"fmt"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/version"
@@ -14,7 +15,7 @@ type describedTable struct {
 	IsView               bool     `json:"is_view"`
 	MaxStaleMilliseconds int64    `json:"max_stale_ms"`
 	BudgetMilliseconds   int64    `json:"budget_ms"`
-	// Definition is the fingerprint of a view.
+	// Definition is the fingerprint of a view, and the ConfigVersion, which reveals a change that was reverted.
 	Definition string `json:"definition,omitempty"`
 }
 
@@ -25,7 +26,7 @@ func executeFDescribe(c *connection, _ [][]byte) error {
 		described := describedTable{Path: table.Path.Name, IsView: table.View != nil, MaxStaleMilliseconds: table.Path.Limits.MaxStale.Milliseconds()}
 		described.BudgetMilliseconds = table.Path.Limits.Budget.Milliseconds()
 		if table.View != nil {
-			described.Definition = table.View.Fingerprint
+			described.Definition = fmt.Sprintf("%s.%d", table.View.Fingerprint, c.server.env.GetSettings().ConfigVersion)
 		}
 		for _, path := range table.AffectedPaths {
 			described.AffectedPaths = append(described.AffectedPaths, path.Name)

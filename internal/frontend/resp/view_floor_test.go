@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -31,10 +32,14 @@ func TestSessionReadsItsWriteInViewDefinedLater(t *testing.T) {
 
 func TestDescribeIdentifiesAViewsDefinition(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
-		for _, input := range []string{"rec", "order"} {
-			cfg := testenv.NewConfigWithView(t, input)
+		// The last configuration reverts the second.
+		for configVersion, input := range []string{"rec", "order", "rec"} {
+			cfg, settings := testenv.NewConfigWithView(t, input), *f.env.GetSettings()
+			settings.Config, settings.ConfigVersion = cfg, uint64(configVersion)
 			f.env.Config.Store(cfg)
-			require.Contains(t, c.runCommand("FDESCRIBE"), `"definition":"`+cfg.FindTable([]byte("copy")).View.Fingerprint+`"`)
+			f.env.Settings.Store(&settings)
+			expected := fmt.Sprintf(`"definition":"%s.%d"`, cfg.FindTable([]byte("copy")).View.Fingerprint, configVersion)
+			require.Contains(t, c.runCommand("FDESCRIBE"), expected)
 		}
 	})
 }

@@ -55,7 +55,7 @@ class Table:
     """None from an earlier release."""
     max_stale_ms: int = 0
     definition: str | None = None
-    """The fingerprint of a view. None for a base table, and from an earlier release."""
+    """Identifies a view and its configuration. None for a base table, and from an earlier release."""
 
 
 @dataclass(frozen=True)
