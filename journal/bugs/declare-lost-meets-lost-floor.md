@@ -16,3 +16,8 @@
 - **Tests:** `TestDeclareLostRefusesOnlyLostFloors`, `TestReplicaWithTheNewEpochMeetsNoLostFloor`, `TestFloorBeforeAnEpochNeedsItsGap`, and one of each of the Python and TypeScript watches.
 - **Cost:** a few comparisons for each batch, and one for each key after an epoch. It needs cluster version 5. Floors from before an epoch are refused until the settings arrive. The leader reads one more row every 100 ms.
 - **What remains:** an old copy that has been served repeats lost indexes, which no gap can tell apart. An epoch that 681ca51c has started has no gap. A floor that has been raised since hides the lost one.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. The remainder holds. 681ca51c stores no index at which the surviving history ended, so a kept and a lost floor are equal inputs, as they are when an old copy has repeated the index.
+Only a refusal of every earlier floor would cover them. Before cluster version 5 the gap is stored, but the version keeps it from the settings.

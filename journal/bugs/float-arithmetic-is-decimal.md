@@ -9,3 +9,7 @@
 - **Tests:** `TestCompileRecordsFloatArithmetic`, `TestCheckRefusesArithmeticOnAFloat`.
 - **Cost:** a new or changed view of that kind needs an edit. Nothing for each row.
 - **What remains:** a stored view keeps the decimal meaning until it is repaired. `postgres check` reports it.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. Its tests fail without the fix. A node can recognize such a stored view, so it could refuse it. That would stop a served view during an upgrade, which must need no stop, and has had no attempt.

@@ -10,3 +10,9 @@
 - **Test:** `TestFrozenLeaderOrdersNoExpiredCommitBehindLaterOne` and `TestLeaderFindsOnlyRealFreezes` in `internal/write`.
 - **Cost:** about 17 bytes in each frame. A commit that is sent within a round trip of a detection can be refused as expired.
 - **What remains:** the leader misses 10 ms, or up to the round trip of the later commit's cache or gateway. It misses the whole freeze if that node has started since, or runs 681ca51c. Its frames then equal those without a freeze, in which the first commit is on time.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. The remainder holds for a sole member. In A no clock stops, and the later commit's cache starts while the first commit is on time.
+In B the leader's clocks stand still for that start, and the first commit has expired. The leader has no earlier reading of the new cache's clock, and wall clocks may be wrong, so its inputs are equal. It must commit in A.
+A fence for each client would miss a later commit of another client. With three members, the followers' clocks could narrow the case further, which nobody has built.

@@ -17,3 +17,7 @@
   Most are later than the tables of `x/text`. Equality needs the server's own ICU on every builder, or sort keys from the server. Failing each row with such a character would refuse a whole group for one emoji.
 - **Tests:** `TestCheckRefusesOrderThatDiffersFromSQL`, and the expected failure `postgres/collation-differs-from-icu` for the rest.
 - **Cost:** a new or edited view that orders such a column needs one of the repairs.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. The remainder has neither an attempt nor two equal executions. Sort keys from the server, or its ICU on every builder, are fixes that are left to try.

@@ -9,3 +9,8 @@
 
 A commit that a proxy or the network already holds, without the reset, can still take effect until its expiry. The cache receives the same bytes at the same times as
 from a live client on a slow link, whose commit must succeed. That is known-2-delayed-write.md, bounded by `CommitTimeout`.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. The argument holds, and `clients/proxy-holds-killed-commit` shows the case.
+A confirmation that the cache requests from the client only moves it, because the proxy can hold that message too. The successor does not know its predecessor, so it can fence nothing, and could only delay every new client by the commit's timeout.

@@ -10,3 +10,8 @@
 - **Later:** [the settings fence](../settings-fence.md) ends that remainder with the old limits, and the command reports when.
 - **Test:** `TestCutOffCacheIsSuspendedByATighterBudget`, `TestNoticeOfSettingsThatWereNeverStoredHasNoLastingEffect`, `TestCutOffNodesRefuseARevokedToken`, `TestLocalCacheHasNoOldBudgetOnceConfigApplyHasSucceeded`, `TestStoreKeepsNewerParts` and `TestConfirmedSettingsHold`.
 - **Cost:** a suspended cache refuses every path and credential, not only the changed one. `config apply` takes 2.2 s longer.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. The argument holds. It also covers an application that keeps a value for its TTL: the reply precedes the change, so it equals one in an execution without a change, and nothing reaches the application afterwards.
+That read was within its budget when it returned, which is all that P2 states.

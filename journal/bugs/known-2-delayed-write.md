@@ -12,3 +12,8 @@ The end of the stream can arrive after the check, or never. Take two executions.
 gives up, and its `SET k new` elsewhere is acknowledged at 3 s. In the second, that write is another client's, and this client sends `SET k old` at 5 s and waits.
 Every node receives the same bytes at the same times in both, with the connection still open. The second write must commit, so the first does. The same holds for
 an ID that the source has forgotten. Only a time from the client, which is `EXPIRES`, or a condition tells them apart.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. The argument holds. A longer retention of IDs only moves the pair to that time, and an unlimited one needs unlimited storage.
+The half-closed and the slow pipeline each have [a failed](half-close-behind-backlog-overwrites-remainder.md) [attempt](slow-pipeline-hides-close-remainder.md) too.

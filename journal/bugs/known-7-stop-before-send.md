@@ -18,3 +18,8 @@
 - **What no fix covers:** in execution A the machine is paused inside the kernel's send, before the packet leaves. In B the packet leaves, and the network holds it as long. No code of the host runs between its last check and the packet in either.
 - **Test:** the expected failure in `test/knownbugs`.
 - **Cost:** none.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. The argument holds, because no code of the cache runs after the packet has left. It also covers output that waits in a socket during `config apply`, whose bytes can be in the client's kernel.
+Withdrawing replies [off Linux](expired-reply-stays-off-linux.md) would narrow the case there, and has had no attempt.

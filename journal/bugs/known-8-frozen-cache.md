@@ -11,3 +11,8 @@
 - **What remains:** a request that reaches the node before any such heartbeat or reading, as when the node is also cut off, or its memory has just been restored. It has the same state and inputs as a node that was never frozen and whose peers fell silent 1 ms ago, which must answer. Only a round trip for each read could tell them apart. A freeze of under 100 ms plus a round trip can be missed too.
 - **Test:** `TestReadsThatWaitInAFrozenCacheGetNoStaleAnswer` (without the poll it failed in 2 of 3 runs), `TestFreezeInvalidatesEveryAgeUntilTheStreamMeasuresIt`, `TestFrozenNodeGivesNewSubscriberNoEarlierWatermark`, `TestFrozenMemberGivesNoAgeUntilItsNextWatermark` and `TestCallFromBeforeAFreezeGivesNoAge`.
 - **Cost:** one `ppoll` call for each group of reads, and one connection with ten frames a second for each node. After a freeze, a node refuses until its stream has echoed a new probe.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. The argument holds for a cache, and also for a client whose own clocks are frozen (`clients/frozen-client-understates-age`).
+In A a reply arrives and is returned at once. In B the client's machine stands still between the two, with every clock. It reads the same bytes and times, and must return the value in A. A further round trip only moves the freeze behind it.

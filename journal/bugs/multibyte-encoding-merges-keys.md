@@ -10,3 +10,7 @@
 - **Test:** `TestCheckRefusesKeysThatTheEncodingMerges`.
 - **Cost:** such a database needs the constraint before `postgres check` prints any SQL.
 - **What remains:** a cluster that already has the mapping serves it until then. Views compare and group other columns by their UTF-8.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. Its test fails without the fix. The remainder has no two equal executions: a connector could have the server convert each key and back, and fail only the rows that differ. That is left to try.

@@ -12,3 +12,9 @@
   A node that is cut off at that moment still does, and so does a client's own cache: each sees the same as in an outage of a healthy source.
 - **Test:** `TestStopOnBranchRevokesWatermarks` in `internal/control/node`. The remainder is the expected failure `test/knownbugs/testdata/durability/old-copy-before-later-node`.
 - **Cost:** after such a stop, a path with the policy `degrade` refuses too. Each subscription has one more goroutine on its publisher.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. The argument holds, also with [the wait for replicas](../waiting-for-replicas.md), whose disks can be as old.
+A majority that was declared lost has the same pair: while it reaches no node of the recovered cluster, it has the inputs of a power loss, after which it must serve.
+So do a mistaken `source init`, `source resume` or `--force-topology`: the node has the same files and the same command as when the operator is right.

@@ -18,3 +18,16 @@ For the others they named a fix or a narrowing. Each bug's file has the measurem
 | `restored-memory-forgets-write` | The hypervisor's generation ID | Not tried. It needs a machine where a test can change that ID. |
 
 Their other candidates led to fixes. The bugs that were listed after 6644095 have had no such review.
+
+## The last review of the lost writes and wrong answers
+
+A third model-labelled review read every row of the known issues' first section. Each bug's file has the verdict, under "Review".
+
+| verdict | cases |
+| --- | --- |
+| fixed | [a frozen replica's label](frozen-replica-labels-miss.md), [local answers after an epoch](local-answers-meet-lost-floor.md), [a reverted definition](late-reply-keeps-old-definition.md) |
+| an attempt failed, and a fix is left | [a commit hides a lost floor](restore-meets-floor-of-lost-commit.md) |
+| an attempt failed, and the argument shows less than it claims | [a revoked token](revoked-token-changes-settings.md) |
+| a fix is left, with no attempt | [ICU's order](glibc-collation-orders-spaces-differently.md), [a stored EUC mapping](multibyte-encoding-merges-keys.md), [a stored view with a float](float-arithmetic-is-decimal.md) |
+| the cause is unknown | [a page before a `TRUNCATE`](page-lacks-row-before-truncate.md) |
+| the argument holds | all others |

@@ -8,3 +8,8 @@
 - **Cost:** one status call to each node, and a field in each report. `--first-index` can no longer set an index below the nodes' clocks.
 - **What remains:** all of those clocks can be behind, as on a single machine. A leader that starts an epoch for a returning member's branch uses its own clock, above the indexes that it has seen. PostgreSQL's recovery [is unchanged](indexes-repeat-after-restore.md).
   A complete fix needs floors that name their history, which changes tokens, cookies and both protocols.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. While a floor is one integer, this has no fix. The recovery cannot learn the indexes of nodes that it does not reach, and such a node gets the same read as without a recovery, which it must answer within the budget.
+Floors that name their history remain untried.

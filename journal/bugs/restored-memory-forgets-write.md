@@ -48,3 +48,8 @@ The rule also hid the negative control `trust-old-disk`: 3 of its 200 seeds had 
 - If a head or a cache with the write was running, the source stopped within 5 s of the conditional write in all 18 runs with 1 lost commit. It can commit until then if that node has not connected yet,
   or if the new term's own entries have used up the lost commit indexes, so that only the lineage shows the loss.
 - When L returned after the conditional write, all three members waited for `one history` and kept their data, in 3 of 3 runs.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. The pair holds: R and S have equal states and inputs, and A has one failed member. Making a write wait for all members that answer does not help, because S is silent in both.
+The generation ID stays untried. It would narrow the case on hypervisors that change it.

@@ -7,3 +7,7 @@
 - **Test:** `TestRevertedSearchPathOutdatesAnAmbiguousName`.
 - **Cost:** any `ALTER ROLE ... SET` or `ALTER DATABASE ... SET` outdates such a table for about a heartbeat, and loads nothing.
 - **What remains:** `SET` and then `RESET` of a role's or a database's only setting, and two reloads of the server's configuration. They leave the same catalog as no change does, and the stream has no DDL. The same holds if the other table has been dropped since.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. Its test fails without the fix. The remainder holds: the catalog and the stream equal those of an outage without a change, after which the connector must resume. Only requiring a schema in every `from` would end it.

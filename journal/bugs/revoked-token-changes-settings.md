@@ -17,4 +17,10 @@
 - **Other thresholds** only move the pair: a leader that tolerates k silent nodes accepts a token whose revocation is on those k. Asking all nodes only after an outage of the source does not help, because a cut-off cache takes a revocation beside a running leader too.
 - **Revoking other credentials** has the same pair, and there A is the revocation of a leaked token during an outage.
 - **Not built:** reverting the change once the revocation arrives. Reads have been answered under it by then.
-- The revocation in B is not confirmed: its command exits with 1. This argument has had no independent check.
+- The revocation in B is not confirmed: its command exits with 1.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. The two executions are equal at every running node, and `checkAnswerCount` has the stated threshold.
+The duty to answer in A is weaker than claimed: only the manual's line from this fix states it, and `--identity-dir` would remain. So the case rests on the attempt, which failed, and not on an impossibility.
+The only safe rule is an answer from every node, because the revocation is stored on any one. B breaks no promise, because a revocation holds on the nodes that have confirmed it.

@@ -10,3 +10,7 @@
 - **Patterns** that divide a column can have their separator in the cut text, so a stand-in fails every row of such a view.
 - **Tests:** `TestStandInFailsTheGroupsOfItsTrueKey`, `TestOnlyAShardedBuilderCanLackAStandIn`, `TestLongPrefixIsRefusedOnlyWhileItHasARowWhoseKeyIsTooLong`.
 - **Cost:** the change of rows needs cluster version 5. On PostgreSQL, `cluster finalize` rebuilds each view that uses a text part of its input's key, beside the present one.
+
+## Review
+
+Model-labelled, by a model that did not write the text above. The row is lacking only before cluster version 5. Until then a builder of 681ca51c must be able to continue the view, and it would retract a scope that it never counted. `cluster finalize` is the fix.
