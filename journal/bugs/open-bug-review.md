@@ -25,8 +25,8 @@ A third model-labelled review read every row of the known issues' first section.
 
 | verdict | cases |
 | --- | --- |
-| fixed | [a frozen replica's label](frozen-replica-labels-miss.md), [local answers after an epoch](local-answers-meet-lost-floor.md), [a reverted definition](late-reply-keeps-old-definition.md) |
-| an attempt failed, and a fix is left | [a commit hides a lost floor](restore-meets-floor-of-lost-commit.md) |
+| fixed | [a frozen replica's label](frozen-replica-labels-miss.md) with the embedded source, [local answers after an epoch](local-answers-meet-lost-floor.md), [a reverted definition](late-reply-keeps-old-definition.md) |
+| an attempt failed, and a fix is left | [a commit hides a lost floor](restore-meets-floor-of-lost-commit.md), and that label on PostgreSQL |
 | an attempt failed, and the argument shows less than it claims | [a revoked token](revoked-token-changes-settings.md) |
 | a fix is left, with no attempt | [ICU's order](glibc-collation-orders-spaces-differently.md), [a stored EUC mapping](multibyte-encoding-merges-keys.md), [a stored view with a float](float-arithmetic-is-decimal.md) |
 | the cause is unknown | [a page before a `TRUNCATE`](page-lacks-row-before-truncate.md) |

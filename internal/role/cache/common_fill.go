@@ -48,7 +48,7 @@ func (t *tableRead) fillAtCommonIndex() {
 	for i := 0; i < len(tasks) && isAnswered && !common.IsEmpty() && tasks[i].item.State != lookup.StateRefused; i++ {
 		task, answer := tasks[i], &batch.Items[i].Answer
 		d.rows.RecordBlockedViews(answer)
-		answer.Moment = d.findVerifiedMoment(answer.AsOf)
+		d.stampUncoveredFill(answer)
 		// The value stays, because acceptAnswer reserves only the difference.
 		task.item.Answer, task.isExhausted = lookup.Answer{Value: task.item.Value}, true
 		task.acceptAnswer(answer, nil, false)

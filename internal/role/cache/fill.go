@@ -190,7 +190,7 @@ func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, 
 	d.limitFill(item, streamMoment)
 	entry, isCovered := d.coverAnswer(hash, item)
 	if !isCovered {
-		item.Moment = d.findVerifiedMoment(item.AsOf)
+		d.stampUncoveredFill(&item.Answer)
 	}
 	// The stream brings a later version into the window soon, and until then other reads would have to wait for it.
 	if isCovered && entry.ValidFrom <= d.rows.GetPosition() && admitsEntries {
@@ -202,8 +202,16 @@ func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, 
 	return entry, isCovered
 }
 
+// stampUncoveredFill discards the upstream's age, which can omit a freeze of its clock. On PostgreSQL that age stays
+// as a label, because a cache that has started while a table is outdated has no other for it.
+func (d *dataset) stampUncoveredFill(answer *lookup.Answer) {
+	if d.cache.layout.Load().config.Postgres == nil {
+		answer.Moment = freshness.UnknownMoment
+	}
+	answer.Moment = max(answer.Moment, d.findVerifiedMoment(answer.AsOf))
+}
+
 // findVerifiedMoment returns that of the state at index by the stream's own watermarks, or freshness.UnknownMoment.
-// The age that an upstream gives a fill can omit a freeze of its clock.
 func (d *dataset) findVerifiedMoment(index freshness.CommitIndex) freshness.Moment {
 	return d.cache.env.FilterMoment(d.rows.Tracker.FindWatermark(index).Moment)
 }

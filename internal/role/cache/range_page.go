@@ -191,7 +191,7 @@ func (t *tableRead) acceptPart(task *keyTask, part pagePart, mayFetchMore bool) 
 func (t *tableRead) acceptUnpatchedPart(task *keyTask, part *pagePart) {
 	answer := part.Answer
 	if part.isFill {
-		answer.Moment = t.route.dataset.findVerifiedMoment(answer.AsOf)
+		t.route.dataset.stampUncoveredFill(&answer)
 	}
 	a, page := t.newPageAssembly(task.item.Key, false), lookup.Page(answer.Value)
 	for row := range page.IterateRows {
