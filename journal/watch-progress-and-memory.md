@@ -41,3 +41,14 @@ Moving the same loop there would have aged every other watch. The dispatcher the
 subscription once for each backlog. It breaks a queue that cannot hold the merged changes without copying them.
 
 One log for each prefix, which the watchers read, was rejected: the stream would still wake each of them, and a watcher that is blocked in a write cannot merge its part.
+
+## A cache at its limit of watches
+
+One cache had the minimum of 1 GiB of spare memory, through `FRESHPATH_MEMORY_SHARE_BYTES`. No container enforced that, so the result is its peak resident memory. All nodes and clients shared three cores.
+
+| load | result |
+| --- | --- |
+| 17,000 Go watches of one key, beside 801 HTTP watches | 15,648 of the former had a state; the limit is 16,384 at a time |
+| Of the HTTP watches, 350 read 100 KiB/s and 350 nothing, of a prefix or a row of 1 MiB. Five transactions each changed 10,000 rows of that prefix, and that row changed five times. | A peak of 761 and 740 MiB in two runs |
+| Reads of another path, with a budget of 2 s | All 1,256 and 1,276 were fresh |
+| A watch of that path | No refusal, and at most 1.1 s between two states |

@@ -9,3 +9,4 @@
 - **Fix:** no peer is reset before a reader of 64 KiB/s could have read all that its kernel has accepted, for at most 10 s. The credit of the steps adds up, and includes the first filling of the buffer. The script then reset none of 300.
 - **Test:** `TestDrainingPeerIsNotResetUnderPressure`, `TestPeerGetsTimeToReadAcceptedOutput`.
 - **Cost:** a watcher that stalls holds its memory for a second more for each 64 KiB in its receive buffer, and at most 10 s more. Until its window opens, the cache cannot tell it from a steady reader.
+  Just after 300 watchers of 1 MiB had stalled, a new watch of a 20 kB row had its first state after 5.2 s in place of 1.6 s, in two runs each.
