@@ -41,6 +41,7 @@ const (
 	ownReadCost  = 400 * time.Microsecond
 	missInterval = 3
 	fillDelay    = time.Millisecond
+	pausePeriod  = 60 * time.Millisecond
 )
 
 var clientCountFlag = flag.Int("clients", 500, "clients of TestTwiceTheCapacityKeepsGoodput")
@@ -58,6 +59,15 @@ type modelCache struct {
 	slowdown, readCount, lookupCount atomic.Int64
 	// hasNoUpstream makes every miss wait until it is refused.
 	hasNoUpstream atomic.Bool
+	// inputCost is the time.Duration of the core that each read of a socket takes, also if its request is refused.
+	inputCost atomic.Int64
+	// pauseDuration is the time.Duration at the start of each pausePeriod in which the core takes no input.
+	pauseDuration atomic.Int64
+}
+
+func (c *modelCache) chargeInput() {
+	remainingPause := max(0, c.pauseDuration.Load()-time.Now().UnixNano()%int64(pausePeriod))
+	time.Sleep(time.Duration(remainingPause + c.inputCost.Load()))
 }
 
 func (c *modelCache) answerItems(items []lookup.Item) {
@@ -105,7 +115,7 @@ func (c *modelCache) startServer(t *testing.T) {
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		wire.AcceptConnections(ctx, listener, descriptors.NewConnectionLimit(10_000), func(ctx context.Context, accepted net.Conn) {
-			socket := &modelSocket{Conn: accepted, ArrivalTimer: accepted.(wire.ArrivalTimer), core: c.core, stopped: ctx.Done()}
+			socket := &modelSocket{Conn: accepted, ArrivalTimer: accepted.(wire.ArrivalTimer), cache: c, stopped: ctx.Done()}
 			defer socket.releaseCore()
 			c.server.ServeSocket(ctx, socket)
 		})
@@ -117,14 +127,14 @@ func (c *modelCache) startServer(t *testing.T) {
 type modelSocket struct {
 	net.Conn
 	wire.ArrivalTimer
-	core      chan struct{}
+	cache     *modelCache
 	stopped   <-chan struct{}
 	holdsCore atomic.Bool
 }
 
 func (s *modelSocket) releaseCore() {
 	if s.holdsCore.Swap(false) {
-		<-s.core
+		<-s.cache.core
 	}
 }
 
@@ -133,8 +143,9 @@ func (s *modelSocket) Read(data []byte) (int, error) {
 	byteCount, err := s.Conn.Read(data)
 	if err == nil {
 		select {
-		case s.core <- struct{}{}:
+		case s.cache.core <- struct{}{}:
 			s.holdsCore.Store(true)
+			s.cache.chargeInput()
 		case <-s.stopped:
 			return 0, net.ErrClosed
 		}

@@ -80,6 +80,28 @@ func TestStartOfOverloadKeepsTheTail(t *testing.T) {
 	})
 }
 
+func TestSmallClientsProlongNoOverload(t *testing.T) {
+	if !*runsKnownBugs {
+		t.Skip("an expected failure, which test/knownbugs runs with -known-bugs")
+	}
+	runWithRegions(t, modelShape{3, 2, 200}, config.Default(), func(t *testing.T, f *modelFleet) {
+		// With pauses of half the time, the reads need 80% of each cache.
+		offerLoadWithPauses := func(pauseDuration time.Duration) loadResult {
+			for _, region := range f.regions {
+				for _, c := range region.caches {
+					c.inputCost.Store(int64(3 * ownReadCost))
+					c.pauseDuration.Store(int64(pauseDuration))
+				}
+			}
+			return f.offerLoadEverywhere(0.1, 4*time.Second)
+		}
+		offerLoadWithPauses(0)
+		offerLoadWithPauses(pausePeriod / 2)
+		offerLoadWithPauses(pausePeriod * 3 / 4)
+		assert.GreaterOrEqual(t, offerLoadWithPauses(pausePeriod/2).answeredShare, 0.95, "answered share after the overload")
+	})
+}
+
 func TestWeightOverridesTheOrderOfShedding(t *testing.T) {
 	t.Parallel()
 	weighted, err := config.Parse("weighted.yaml", []byte(`

@@ -64,7 +64,7 @@ Each column is one window of 3 s, in attempts per 100 reads.
 
 `divertsRead` moved at most 0.1%, so this experiment does not show what it does on machines that pause independently.
 
-- Young clients more than double the load with repeated shed reads. The likely cause is that a peer without a report counts as having spare capacity.
+- Young clients more than double the load with repeated shed reads. A peer without a report counts as having spare capacity, but [ending that gained nothing](#free-failovers-are-not-the-cause).
 - With standby connections no kind dominates. The charged retries last longest: a report of shedding blocks them for 1 s, and a small client renews it only every 3 s.
 - The same gap lets a report decay by 60 of 128 steps, so equally loaded regions exchange 4 to 24% of their reads.
 - Probes cost one request for each standby connection in 3 s. By calculation that is 20% of the reads at the fleet's 3.3 requests/s a connection.
@@ -83,3 +83,26 @@ The gain of the second row may thus be noise, or that of the fewer pings, which 
 Single runs at a constant share were no better with fewer retries of shed reads: 73% with retries blocked for `stateLifetime`, and 77% with none, against 85%.
 The throttle then refused 17 to 24% of the reads, so it should be examined together with them. The unchanged client itself varied from 85 to 100% at one setting, so a gain of a few points needs a quiet host.
 The caches used half to four fifths of their share in the runs in which that was measured, so on four cores the pauses and the scheduler may limit them as much as their work does.
+
+## Free failovers are not the cause
+`TestSmallClientsProlongNoOverload` shows a prolonged overload on virtual time, as an expected failure. Its caches pause in each 60 ms, and an input costs them three times its lookup.
+600 clients send 2.5 reads/s each, which is 80% of the capacity. After 4 s at half of that capacity, 47 to 59% of the next 4 s were answered, and all of them without that trigger.
+
+On real processes, 600 young TLS clients sent 6,000 reads/s to six caches on four cores. Those had 2% of the time for 3 s, and then 9%, at which they served 99.7% without the trigger.
+In a run with 300 clients, four of five free failovers went to a peer whose handshake had not ended. They waited for it, for up to the read's timeout, and ended with the handshakes.
+
+| variant | model: answered in the 4 s after the trigger | real: fresh in the 3 s after it | real: fresh in the run of 15 s |
+| --- | --- | --- | --- |
+| Unchanged | 47 to 59% | 73, 59, 74, 70, 79, 68, 44% | 92, 83, 92, 88, 92, 90, 79% |
+| A shed read's failover is free only to a peer that has replied within 1 s | 58% | | |
+| A shed read goes only to a connected peer | 50% | 85, 88, 85% | 91, 84, 87% |
+| No optional dials | 81% | | |
+| Only sampled pings of a node with an excess | 89% | | |
+| One probe and one ping for ten reads, for nodes with an excess | 96% | 85, 69, 60, 58% | 95, 89, 82, 82% |
+| The same for all nodes | 100% | 75, 93, 93, 70, 89, 72% | 88, 98, 98, 86, 97, 91% |
+
+The variants have one run each in the model. None was kept.
+
+- Without unconnected peers, the same reads are refused earlier, so the whole run gains nothing.
+- The model's loop is another one than that of the real runs. Probes were 45% and pings 75% of its reads during the trigger, and pings that timed out closed connections, which were dialed again.
+- The last row is the best candidate, but its real runs overlap the unchanged ones. By reasoning, a small client could then neither confirm each remote cache nor notice each silent one when it loses its region. That was not tested.
