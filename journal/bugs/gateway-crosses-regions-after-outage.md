@@ -22,4 +22,7 @@ At 8,000 writes/s the first gateway followed another region in 12 of the 13 outa
 ## What failed
 The last row restored the wait that [outage-recovery](../outage-recovery.md) had removed. The member often needed longer than the wait, so the gateway crossed anyway, and later. It was discarded.
 
-Not tried: returning to a current local member during a catch-up, and pacing a new leader's first second of writes.
+A later build returned to a young local upstream during a catch-up from another region. In 14 outages each, the far cache took 0.54 to 1.39 s with it (median 1.03), and 0.26 to 1.25 s without (median 0.86).
+The return needs the member to be young for 150 ms, and by then the remote stream has usually almost caught up. It was discarded.
+
+Not tried: pacing a new leader's first second of writes.

@@ -8,4 +8,4 @@
 - **Rejected by reasoning:** avoiding only the direct subscribers. The observed cycles had up to four nodes.
 - **Test:** `TestUpstreamsFormNoCycleWhileOnlyReplicasReachOtherRegions`.
 - **Cost:** a replica stays on a current but less preferred upstream, perhaps in another region, while another replica of its shard follows it or copies a snapshot from it. A gateway with subscribers no longer returns to another gateway.
-- **Remainder:** two nodes that return to each other at the same time can still form a cycle, which lasts until they lag.
+- **Remainder:** two nodes that select each other at the same time can still form a cycle, as a region's gateways do in an outage of the source. They leave it once they lag behind another candidate.
