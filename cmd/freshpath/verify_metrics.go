@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +25,8 @@ import (
 const (
 	maxMetricsConnections     = 64
 	credentialRefreshInterval = time.Second
+	// tokenCheckNodeCount is the number of nodes that see the token of a request.
+	tokenCheckNodeCount = 8
 )
 
 // serveMetrics serves registry until stop is called. Beyond loopback it has the rules of a node of document's cluster.
@@ -30,6 +34,9 @@ func (c *verifyCommand) serveMetrics(
 	ctx context.Context, identityDirectory string, document *settings.Document, registry *prometheus.Registry,
 ) (stop func(), _ error) {
 	env := &environment.Environment{Logger: slog.Default()}
+	handler := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	var latest atomic.Pointer[settings.Document]
+	latest.Store(document)
 	if node.CheckLoopback(c.MetricsAddress) != nil {
 		if identityDirectory == "" {
 			return nil, errors.New("an address beyond loopback needs authentication, so pass --identity-dir")
@@ -40,6 +47,7 @@ func (c *verifyCommand) serveMetrics(
 		}
 		env.Guard = security.NewGuard(identity, nil)
 		env.Guard.SetCredentials(document.Credentials)
+		handler = requireAcceptedToken(identity.GetAccess(), &latest, handler)
 	}
 	listener, err := net.Listen("tcp", c.MetricsAddress)
 	if err != nil {
@@ -47,13 +55,46 @@ func (c *verifyCommand) serveMetrics(
 	}
 	ctx, stop = context.WithCancel(ctx)
 	routes := http.NewServeMux()
-	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	routes.Handle("GET /metrics", handler)
 	go func() { _ = httpapi.ServeStreamingRoutes(ctx, env, listener, routes, maxMetricsConnections) }()
 	go func() {
 		for env.Guard != nil && watch.Sleep(ctx, credentialRefreshInterval) {
-			document = fleet.FetchLaterDocument(ctx, document)
-			env.Guard.SetCredentials(document.Credentials)
+			latest.Store(fleet.FetchLaterDocument(ctx, latest.Load()))
+			env.Guard.SetCredentials(latest.Load().Credentials)
 		}
 	}()
 	return stop, nil
+}
+
+// requireAcceptedToken serves a token only if some node accepts it and none rejects it. The settings lack a revocation
+// that the source has not stored, and can be old.
+func requireAcceptedToken(access security.Access, latest *atomic.Pointer[settings.Document], next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		_, token, hasToken := security.ParseAuthorization(request.Header.Get("Authorization"))
+		if !hasToken {
+			next.ServeHTTP(response, request)
+			return
+		}
+		var addresses []string
+		nodes := latest.Load().Topology.ListAllNodes()
+		for i := range min(len(nodes), tokenCheckNodeCount) {
+			addresses = append(addresses, nodes[max(i, i*len(nodes)/tokenCheckNodeCount)].HTTPAddress)
+		}
+		ctx := security.WithAccess(request.Context(), security.Access{TLSConfig: access.TLSConfig, Token: token})
+		_, failures := node.FetchStatuses(ctx, addresses)
+		switch {
+		case slices.ContainsFunc(failures, isUnauthorizedReply):
+			response.Header()["Www-Authenticate"] = security.HTTPChallenges
+			http.Error(response, "a node rejects the token", http.StatusUnauthorized)
+		case !slices.Contains(failures, nil):
+			http.Error(response, "no node has confirmed the token", http.StatusServiceUnavailable)
+		default:
+			next.ServeHTTP(response, request)
+		}
+	})
+}
+
+func isUnauthorizedReply(err error) bool {
+	reply, hasReplied := errors.AsType[*node.HTTPError](err)
+	return hasReplied && reply.StatusCode == http.StatusUnauthorized
 }

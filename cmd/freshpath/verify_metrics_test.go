@@ -20,6 +20,7 @@ func TestVerifyMetricsBeyondLoopbackNeedACredential(t *testing.T) {
 	c.requireFailure("verify --duration 1s --metrics-address "+command.MetricsAddress, "pass --identity-dir")
 
 	reader := c.loadAccess(t, c.addCredential(t, "monitor"))
+	leaked, other := c.loadAccess(t, c.addCredential(t, "leaked")), c.loadAccess(t, c.addCredential(t, "other"))
 	manifest := c.GetManifest()
 	identity, err := security.LoadIdentity(manifest.IdentityDirectory)
 	require.NoError(t, err)
@@ -36,4 +37,11 @@ func TestVerifyMetricsBeyondLoopbackNeedACredential(t *testing.T) {
 	require.Equal(t, http.StatusUnauthorized, fetchStatusCode(security.Access{TLSConfig: reader.TLSConfig}))
 	c.requireSuccess("credential revoke monitor --timeout 1m")
 	poller.WaitUntil(t, "the revoked token was refused", func() bool { return fetchStatusCode(reader) == http.StatusUnauthorized })
+
+	c.requireSuccess("fault kill source")
+	poller.WaitUntil(t, "the token that was revoked without the source was refused", func() bool {
+		_, _ = c.runCommand("credential revoke leaked --timeout 100ms")
+		return fetchStatusCode(leaked) == http.StatusUnauthorized
+	})
+	poller.WaitUntil(t, "another token was accepted", func() bool { return fetchStatusCode(other) == http.StatusOK })
 }

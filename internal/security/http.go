@@ -77,14 +77,19 @@ func (g *Guard) AuthenticateHTTP(state *tls.ConnectionState, authorization strin
 	if state == nil {
 		return nil, ErrPlaintext
 	}
-	if scheme, token, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
-		return g.Authenticate("", strings.TrimSpace(token))
-	}
-	if name, token, isBasic := (&http.Request{Header: http.Header{"Authorization": {authorization}}}).BasicAuth(); isBasic {
+	if name, token, hasToken := ParseAuthorization(authorization); hasToken {
 		return g.Authenticate(name, token)
 	}
 	principal := identifyPeer(state)
 	return principal, principal.checkAuthenticated()
+}
+
+// ParseAuthorization returns the credential in the value of an Authorization header. A bearer token has no name.
+func ParseAuthorization(authorization string) (name, token string, hasToken bool) {
+	if scheme, token, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
+		return "", strings.TrimSpace(token), true
+	}
+	return (&http.Request{Header: http.Header{"Authorization": {authorization}}}).BasicAuth()
 }
 
 // CheckBrowser refuses what a web page has sent. It relies on Origin,
