@@ -51,6 +51,10 @@ func (c *LocalCache) AnswerItem(
 	if !isFound || entry.answer.AsOf < item.Floor || !table.AllowsLocalAnswer(item.Floor, entry.answer.AsOf) || !entry.matchesTable(table) {
 		return false
 	}
+	// An entry from before a restore or an epoch can hold a lost row, and would give the session a lost floor.
+	if entry.answer.AsOf < table.MinLocalFloor {
+		return false
+	}
 	// Only a cache knows which of the written tables the view reads.
 	if table.Definition != "" && slices.ContainsFunc(batch.WriteFloors, func(floor lookup.WriteFloor) bool { return entry.answer.AsOf < floor.Index }) {
 		return false

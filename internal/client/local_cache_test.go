@@ -42,3 +42,14 @@ func TestLocalEntryOfAnUndescribedEpochMeetsNoEarlierFloor(t *testing.T) {
 	require.True(t, isAnswered(epochStart, epochStart), "a floor of the entry's epoch")
 	require.True(t, isAnswered(0, epochStart), "no floor")
 }
+
+func TestLocalEntryFromBeforeAnEpochServesNoNewSession(t *testing.T) {
+	cache, now := NewLocalCache(1<<20), clock.NewRuntime().Now()
+	answer := lookup.Answer{State: lookup.StateAnswered, AsOf: 9, Moment: freshness.NewMoment(now), Limits: freshness.Limits{Budget: time.Hour}}
+	cache.StoreAnswer("rec:a", new(discovery.Table), answer, now)
+	isAnswered := func(minLocalFloor freshness.CommitIndex) bool {
+		return cache.AnswerItem(new(lookup.Item), "rec:a", &discovery.Table{MinLocalFloor: minLocalFloor}, new(lookup.Batch), now)
+	}
+	require.True(t, isAnswered(9))
+	require.False(t, isAnswered(10))
+}

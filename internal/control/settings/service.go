@@ -140,7 +140,9 @@ func (s *Service) serveWatch(ctx context.Context, caller wire.Hello, payload []b
 		if isDue && !versions.Covers(request.known) {
 			s.noteNewerPeer(caller, request.known.Topology > versions.Topology && (env.Guard == nil || env.Guard.GetPrincipal(ctx).IsNode()))
 		}
-		if !request.known.Covers(versions) || ctx.Err() != nil && request.known == versions && request.digest != current.getDigest() {
+		// The gaps of an epoch have no version, so a single fetch needs the digest too.
+		comparesDigest := ctx.Err() != nil || isDue && len(current.Restore.EpochGaps) > 0
+		if !request.known.Covers(versions) || comparesDigest && request.known == versions && request.digest != current.getDigest() {
 			reply.compressed, isDue = current.getCompressed(), true
 		}
 		if isDue {

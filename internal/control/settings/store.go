@@ -155,6 +155,11 @@ func (s *Store) adopt(offered *revision, isAuthoritative bool) error {
 		offered.getDigest() != previous.getDigest() {
 		next = new(*offered.Document)
 	}
+	// Any peer can supply the gaps of a later epoch, because every upstream can be down. A member has them from its rows.
+	if gaps := offered.Restore.EpochGaps; s.env.Self.Role != topology.RoleSource && gaps.GetLimit() > next.Restore.EpochGaps.GetLimit() {
+		next = new(*next)
+		next.Restore.EpochGaps = gaps
+	}
 	if next == previous.Document {
 		return nil
 	}

@@ -100,6 +100,12 @@ func (l Lineage) DivergesFrom(position CommitIndex, encodedRange string) bool {
 	return hasConflict && other.Contradicts(otherPosition, point)
 }
 
+// HasEpochAfter reports whether l starts with an epoch that a result of EncodeRange has not reached. Its holder does not
+// know which floors that epoch has lost.
+func (l Lineage) HasEpochAfter(encodedRange string) bool {
+	return ReadIndex(new(codec.NewDecoder([]byte(encodedRange)))) < l.GetEpochStart()
+}
+
 // AppendTo appends the encoding of l.
 func (l Lineage) AppendTo(buffer []byte) []byte {
 	for _, point := range l {

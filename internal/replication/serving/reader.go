@@ -115,8 +115,8 @@ var keyGroupsPool = sync.Pool{New: func() any { return new([]keyGroup) }}
 
 func hasOtherHistory(dataset Dataset, batch *lookup.Batch) bool {
 	tracker := dataset.GetTracker()
-	position := tracker.Load().Position
-	return batch.Lineage != "" && tracker.GetLineage().DivergesFrom(position, batch.Lineage)
+	position, lineage := tracker.Load().Position, tracker.GetLineage()
+	return batch.Lineage != "" && (lineage.DivergesFrom(position, batch.Lineage) || lineage.HasEpochAfter(batch.Lineage))
 }
 
 // visitGroups refuses the items that no dataset holds, and passes the others to visit. They become

@@ -83,3 +83,29 @@ func TestEpochLimitPrecedesAnUnlistedEpoch(t *testing.T) {
 		assert.Equal(t, epochStart+freshness.MinEpochJump, c.caches[0].ComputeEpochLimit(described))
 	})
 }
+
+func TestEpochOfAViewRefusesEarlierFloors(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		lostIndex, epochStart := c.model.commitWrite("price:a", "lost"), c.model.commitWrite("price:a", "new")
+		time.Sleep(settleDelay)
+		c.requireFresh(0, "copy:a", lostIndex)
+		for _, d := range c.caches[0].layout.Load().datasets[1:] {
+			d.rows.Tracker.SetLineage(freshness.Lineage{{Index: epochStart, ID: freshness.InitialLineageID}})
+		}
+		assert.Equal(t, lookup.StateRefused, c.readKey(0, "copy:a", lostIndex).State)
+	})
+}
+
+func TestCacheBeforeAnEpochGetsNoFillFromIt(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		earlierIndex, epochStart := c.model.commitWrite("price:a", "1"), c.model.commitWrite("price:b", "1")
+		time.Sleep(settleDelay)
+		c.setLineage(freshness.Lineage{{Index: epochStart, ID: freshness.InitialLineageID}})
+		for position, expected := range map[freshness.CommitIndex]lookup.State{earlierIndex: lookup.StateRefused, epochStart: lookup.StateAnswered} {
+			fill := buildBatch(0, "price:a")
+			fill.Lineage = freshness.Lineage{{ID: freshness.InitialLineageID}}.EncodeRange(position, position)
+			lookup.Read(t.Context(), c.replicas[0], fill)
+			assert.Equal(t, expected, fill.Items[0].State, "position=%d", position)
+		}
+	})
+}

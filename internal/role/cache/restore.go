@@ -36,7 +36,7 @@ func (c *Cache) hideEarlierEpochs(l *layout, batch *lookup.Batch) {
 		lineage = l.getBaseDataset().rows.Tracker.GetLineage()
 	}
 	if !l.config.Restore.IsRunning {
-		serving.NewEpochs(l.config, lineage, &c.env.Endpoint.ClusterVersion).RefuseLostFloors(batch)
+		c.getEpochs(l).RefuseLostFloors(batch)
 	}
 	hidePartialRestore(l.config.Restore, batch)
 	for i, floor := 0, lineage.GetStart(); floor != 0 && i < len(batch.Items); i++ {
@@ -48,7 +48,14 @@ func (c *Cache) getEpochs(l *layout) serving.Epochs {
 	if l.config.Postgres != nil {
 		return serving.Epochs{}
 	}
-	return serving.NewEpochs(l.config, l.getBaseDataset().rows.Tracker.GetLineage(), &c.env.Endpoint.ClusterVersion)
+	// The stream of a view can reach an epoch before that of the base tables.
+	var latest freshness.Lineage
+	for _, d := range l.datasets {
+		if lineage := d.rows.Tracker.GetLineage(); lineage.GetEpochStart() > latest.GetEpochStart() {
+			latest = lineage
+		}
+	}
+	return serving.NewEpochs(l.config, latest, &c.env.Endpoint.ClusterVersion)
 }
 
 // ComputeEpochLimit returns the discovery.Table.EpochLimit for a description of cfg.
