@@ -57,6 +57,16 @@ func (d *dataset) hasSwitchAfter(key []byte, index freshness.CommitIndex) bool {
 	return false
 }
 
+// isTableOutdated reports whether key belongs to an outdated base table. A cleanup or a further load can have changed
+// that table's status after its last valid index, so the status resolves only the newest stored rows.
+func (d *dataset) isTableOutdated(key []byte) bool {
+	if statuses := d.rows.LoadStatuses(); statuses != nil {
+		status := statuses.FindRow(keyspace.GetTable(key))
+		return status != nil && status.LastValid.IsSet()
+	}
+	return false
+}
+
 // stampOutdated gives an answer of an outdated table the stamp of a watermark from before that.
 func (s *tableState) stampOutdated(item *lookup.Item) {
 	last := &s.status.Watermark

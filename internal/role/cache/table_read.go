@@ -220,7 +220,7 @@ func (t *tableRead) rewindAnswers() {
 		if item := t.tasks[i].item; item.State == lookup.StatePending || item.ValidFrom > item.Floor {
 			var isKnown bool
 			versions[i], isKnown = t.route.dataset.rows.FindVersion(t.tasks[i].hash, item.Key, item.Floor)
-			if !isKnown || item.Floor < t.status.Index {
+			if !isKnown || item.Floor < t.status.Index || t.route.dataset.isTableOutdated(item.Key) {
 				return
 			}
 		}

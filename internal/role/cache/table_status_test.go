@@ -216,3 +216,20 @@ func TestReportedViewStaysBlockedAfterEarlierStatusRow(t *testing.T) {
 		c.requireUnavailable("card:a", lookup.CodeRowFailed, "does not fit the types")
 	})
 }
+
+func TestPinnedReadOfOutdatedTableReturnsNoReplacedValue(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		staged := tablestatus.StagedRow{Previous: tablestatus.Row{Value: []byte("1"), IsFound: true, Version: 1}}
+		staged.Next = []byte("2")
+		status := tablestatus.Status{SwitchIndex: c.model.commitWrite("price:a", string(staged.AppendTo(nil))) + 1}
+		valid := c.model.commitWrite("_table:price", string(status.Encode()))
+		// The cleanup of the staged row follows further DDL.
+		status = tablestatus.Status{Cause: "DDL", LastValid: tablestatus.Interval{From: valid, Through: valid}}
+		c.model.commitWrite("_table:price", string(status.Encode()), "price:a", "2")
+		time.Sleep(settleDelay)
+		batch := buildBatch(valid, "price:a")
+		batch.IsPinned = true
+		lookup.Read(t.Context(), c.caches[0], batch)
+		require.NotEqual(t, "1", string(batch.Items[0].Value))
+	})
+}
