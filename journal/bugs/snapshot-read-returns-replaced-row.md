@@ -8,4 +8,4 @@
   For a current table, the status's index forbids that. For an outdated one, that index is the start of its last valid interval, although the status keeps changing.
   The end of the cleanup resets `SwitchIndex`, so a staged row resolves to its previous value. The end of a further load likewise removes `AddedFields`, which was not run.
 - **Fix:** rewind no row of an outdated table. A key that has changed since is then refused, as in a first round.
-- **Test:** `TestPinnedReadOfOutdatedTableReturnsNoReplacedValue`, and the script as a regression.
+- **Test:** `TestPinnedReadOfOutdatedTableReturnsNoReplacedValue`.
