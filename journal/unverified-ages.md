@@ -31,4 +31,4 @@ And it deleted the wall times with the second node. A restarted cache then label
 
 During a source outage, a cache that has restarted counts its downtime as age, so a tight path is refused earlier than on its siblings. Without a saved watermark it refuses every path.
 Unverified ages first labeled degraded answers there, and [omitted a freeze](bugs/unverified-age-labels-answer.md). Now a replica's age [labels a miss only on PostgreSQL](bugs/frozen-replica-labels-miss.md),
-and a stream's labels an answer only if [its upstream has since heard from the source](bugs/new-cache-refuses-lagging-view.md).
+and [a stream's never does](bugs/new-cache-refuses-lagging-view.md).

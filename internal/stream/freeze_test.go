@@ -129,7 +129,6 @@ func TestFrozenUpstreamsGiveNoVerifiedAge(t *testing.T) {
 				time.Sleep(2 * time.Second)
 				progress := leaf.tracker.Load()
 				require.Equal(t, test.expectedAge != 0, progress.Newest.Moment.IsVerified())
-				require.False(t, progress.Unverified.HasSourceContact)
 				unverifiedAge := outage - test.omittedDuration
 				requireAge(t, cmp.Or(test.expectedAge, unverifiedAge), leaf.computeAge())
 				requireAge(t, unverifiedAge, leaf.computeUnverifiedAge())
@@ -185,26 +184,6 @@ func TestRelayPassesOnThatAnAgeIsUnverified(t *testing.T) {
 		requireAge(t, 13*time.Second, leaf.computeAge())
 		requireAge(t, 3*time.Second, leaf.computeUnverifiedAge())
 	})
-}
-
-func TestLaggingUpstreamReportsItsSourceContact(t *testing.T) {
-	for _, isSourceRunning := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
-			lagging := c.startRelay("lagging", c.source)
-			lagging.env.InjectedLag.Store(time.Minute)
-			time.Sleep(10 * time.Second)
-			if !isSourceRunning {
-				c.source.stop()
-			}
-			leaf := c.startRelay("leaf", lagging)
-			time.Sleep(2 * time.Second)
-			newest := leaf.tracker.Load().Newest
-			require.True(t, newest.Moment.IsUnverified())
-			require.Equal(t, isSourceRunning, newest.HasSourceContact)
-			requireAge(t, 13*time.Second, leaf.computeUnverifiedAge())
-		})
-	}
 }
 
 func TestNodeNoticesThatItsOwnClockStoodStill(t *testing.T) {

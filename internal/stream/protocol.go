@@ -169,9 +169,6 @@ type update struct {
 	isDelayed bool
 	// isPrompt is the result of ApplyQueues.isPrompt. It is sent only with an age above maxRelayDelay.
 	isPrompt bool
-	// contactAge, unless it is zero, is the age of the publisher's Validity.sourceContact. It is sent only with an age
-	// above maxRelayDelay, for a watermark that is verified or has HasSourceContact.
-	contactAge time.Duration
 }
 
 // The tags of an update.
@@ -179,7 +176,6 @@ const (
 	tagLimited codec.Tag = iota + 1
 	tagDelayed
 	tagPrompt
-	tagContactAge
 )
 
 func (u *update) appendTo(buffer []byte) []byte {
@@ -189,7 +185,7 @@ func (u *update) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.ProbeSentAt), u.echo.Held)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed)
 	buffer = codec.AppendBoolField(codec.AppendBoolField(buffer, tagLimited, u.isLimited), tagDelayed, u.isDelayed)
-	buffer = codec.AppendUintField(codec.AppendBoolField(buffer, tagPrompt, u.isPrompt), tagContactAge, u.contactAge)
+	buffer = codec.AppendBoolField(buffer, tagPrompt, u.isPrompt)
 	return append(codec.EndFields(buffer), u.segment.Changes...)
 }
 
@@ -204,6 +200,6 @@ func decodeUpdate(payload []byte) (u update, err error) {
 	u.echo.Age, u.echo.Elapsed = decoder.ReadDuration(), decoder.ReadDuration()
 	fields := decoder.ReadFields()
 	u.isLimited, u.isDelayed, u.isPrompt = fields.GetBool(tagLimited), fields.GetBool(tagDelayed), fields.GetBool(tagPrompt)
-	u.contactAge, u.segment.Changes = fields.GetDuration(tagContactAge), decoder.ReadRemaining()
+	u.segment.Changes = decoder.ReadRemaining()
 	return u, decoder.Finish()
 }

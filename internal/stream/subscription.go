@@ -365,10 +365,6 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 	// The upstream may have been frozen before its clock was first read, and then understates every age from before.
 	if moment := &decoded.watermark.Moment; !frame.isVerified || !moment.IsAfter(s.clock.observedSince) {
 		*moment = moment.MarkUnverified()
-		decoded.watermark.HasSourceContact = *moment != freshness.UnknownMoment && frame.contactAge > 0 &&
-			freshness.ConvertAge(frame.echo.ProbeSentAt, frame.echo.Held, frame.contactAge).IsAfter(s.clock.observedSince)
-	} else {
-		s.host.Validity.sourceContact.Raise(now.Add(-moment.ComputeAge(now)))
 	}
 	s.recordAges(&frame, decoded.watermark.Moment.GetNominal(), now)
 	s.hasAge = s.hasAge || decoded.watermark.Moment != freshness.UnknownMoment

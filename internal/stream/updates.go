@@ -237,8 +237,8 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 	if err := s.sendLineage(); err != nil {
 		return err
 	}
-	// The probe and the moments are loaded before the one clock reading that measures them.
-	probe, contact, now := s.probe.Load(), s.Validity.sourceContact.Load(), s.Clock.Now()
+	// The probe and the watermark are loaded before the one clock reading that measures both.
+	probe, now := s.probe.Load(), s.Clock.Now()
 	frame := update{segment: segment, watermarkIndex: s.watermark.Index, watermarkID: s.watermark.ID,
 		echo: freshness.Echo{
 			ProbeSentAt: probe.sentAt,
@@ -250,9 +250,6 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 	frame.isDelayed = s.GetQueueingDelay != nil && s.GetQueueingDelay() > leadMargin
 	frame.isPrompt = frame.echo.Age > maxRelayDelay && s.ApplyQueues.isPrompt()
 	frame.settings, frame.isVerified = s.watermark.Settings, s.watermark.Moment.IsVerified()
-	if frame.echo.Age > maxRelayDelay && contact != freshness.UnknownMoment && (frame.isVerified || s.watermark.HasSourceContact) {
-		frame.contactAge = max(1, contact.ComputeAge(now))
-	}
 	if s.Validity.isVoid(&s.watermark) {
 		frame.echo.Age = freshness.UnknownAge
 	}

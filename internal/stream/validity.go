@@ -10,8 +10,6 @@ import (
 type Validity struct {
 	Freezes     freeze.Detector
 	Revocations Revocations
-	// sourceContact is the moment of the youngest verified watermark that any subscription has received, applied or not.
-	sourceContact freshness.Cutoff
 }
 
 // getCutoff returns the Moment of the last freeze or revocation, or freshness.UnknownMoment.

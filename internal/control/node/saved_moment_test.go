@@ -87,31 +87,3 @@ cache: {max_memory: 1MiB}`)}), "head", "cache")
 		})
 	}
 }
-
-func TestNewCacheLabelsAnswersOfALaggingUpstream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t)
-		c.startNodesWithFaults("source", "head", "cache")
-		c.waitForVersions(firstVersions, "source", "head", "cache")
-		c.waitForVersions(c.applyChange(settings.Change{ConfigText: new(`paths:
-  prices: {tables: [price], budget: 10m, policy: degrade, max_stale: 1h}
-escalation: {max_bypass_bandwidth: 0}
-cache: {max_memory: 1MiB}`)}), "head", "cache")
-		time.Sleep(10 * time.Second)
-		c.Faults.Store(c.Faults.Load().WithLag([]string{"head"}, time.Minute))
-		time.Sleep(10 * time.Second)
-		c.stopNodes("cache")
-		require.NoError(t, c.disks["cache"].Remove("/volatile/"+momentFileName))
-		c.startNodesWithFaults("cache")
-		time.Sleep(5 * time.Second)
-		results, err := c.dialSession("cache").GetMany(t.Context(), []string{"price:a"})
-		require.NoError(t, err)
-		require.NoError(t, results[0].Err)
-		require.True(t, results[0].Degraded)
-		require.InDelta(t, 15250*time.Millisecond, results[0].Age, float64(time.Second))
-		for _, err := range c.dialSession("cache").Watch(t.Context(), []freshpath.Target{freshpath.Key("price:a")}) {
-			require.NoError(t, err)
-			break
-		}
-	})
-}

@@ -33,9 +33,6 @@ type Watermark struct {
 	// Settings includes every change that was stored over SettingsGrace before Moment. No answer may derive from the
 	// watermark under older settings, so it is also the lease of a node's budgets and credentials.
 	Settings SettingsVersion
-	// HasSourceContact says of an unverified Moment that each upstream has heard from the source since its clock was
-	// first read. It has then compared that clock with another after any freeze, so the Moment may label an answer.
-	HasSourceContact bool
 }
 
 // Progress is what a node knows about one change stream at one instant.
@@ -143,9 +140,7 @@ func (h *History) publishWatermark(watermark Watermark) {
 
 func (h *History) publishUnverified(watermark Watermark) {
 	p := &h.progress
-	// A repeated watermark can gain HasSourceContact, and then replaces its earlier copy.
-	gainsContact := watermark.HasSourceContact && !p.Unverified.HasSourceContact && watermark.ID == p.Unverified.ID
-	if p.Unverified.Moment != UnknownMoment && !gainsContact &&
+	if p.Unverified.Moment != UnknownMoment &&
 		(watermark.Moment <= p.Unverified.Moment || watermark.ID == p.Unverified.ID) {
 		return
 	}

@@ -58,8 +58,7 @@ func (s *tableState) load(current *layout, route *tableRoute, batch *lookup.Batc
 	s.progress, s.generation = route.dataset.cache.env.FilterProgress(state.Progress), state.Generation
 	s.status.Index, s.group = state.MinValidFrom, batch.Scope.SelectGroup(route.Index, route.View != nil)
 	s.settings, s.isStreamUnverified = current.selectSettings(batch), s.progress.Unverified.Moment != freshness.UnknownMoment
-	if newest := &s.progress.Newest; !s.progress.IsUsableUnder(s.settings) ||
-		s.isStreamUnverified && !newest.Moment.IsVerified() && !newest.HasSourceContact {
+	if !s.progress.IsUsableUnder(s.settings) || s.isStreamUnverified && !s.progress.Newest.Moment.IsVerified() {
 		s.progress = &freshness.Progress{Position: s.progress.Position}
 	}
 	if batch.IsPinned {

@@ -64,9 +64,7 @@ type rowWatch struct {
 	// status is that of the last watermark, or refused while the watcher lacks one for its rows.
 	status   freshness.Status
 	hasBegun bool
-	// hasSourceContact is that of the newest watermark of the last observation.
-	hasSourceContact bool
-	timer            *time.Timer
+	timer    *time.Timer
 }
 
 // OpenWatch takes a request with at least one target, and keeps its keys. authorize precedes every update, for each
@@ -324,7 +322,7 @@ func (w *rowWatch) passChanges(
 
 func (w *rowWatch) buildWatermark(asOf, validThrough freshness.CommitIndex, moment freshness.Moment) lookup.Answer {
 	limits := w.plan.limits
-	if moment.IsUnverified() && !w.hasSourceContact {
+	if moment.IsUnverified() {
 		// A label could omit a freeze of an upstream.
 		limits.MaxStale = 0
 	}
@@ -394,7 +392,6 @@ func (w *rowWatch) observeFeeds() (o watchObservation) {
 }
 
 func (w *rowWatch) classifyObservation(o *watchObservation) {
-	w.hasSourceContact = o.progress.Newest.HasSourceContact
 	newest := w.buildWatermark(0, 0, o.progress.Newest.Moment)
 	o.now = w.cache.env.Clock.Now()
 	o.status, o.age = newest.Classify(o.now, w.request.Reserve)
