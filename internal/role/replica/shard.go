@@ -120,6 +120,12 @@ func (s *shard) run(ctx context.Context) error {
 // serveStore keeps the store open and current until ctx ends or the store fails.
 func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 	if err := probeDisk(options.FileSystem, s.replica.env.DataDirectory); err != nil {
+		// A store that was killed has kept its flushed log. The next attempt uses that space.
+		if s.diskFailure.Load() == nil {
+			if err := storage.ReclaimSpace(options); err != nil {
+				options.Logger.Warn("cannot remove the flushed part of the change log", "directory", options.Directory, "error", err)
+			}
+		}
 		return err
 	}
 	defer s.closeEarlierStore()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -50,6 +51,22 @@ func (g *generation) removeFlushedLog() error {
 }
 
 var errSpaceReclaimed = errors.New("the flushed part of the change log was removed")
+
+// ReclaimSpace removes the flushed part of the change log of the closed store in options.Directory, if there is one.
+// It needs no free space.
+func ReclaimSpace(options Options) error {
+	s := newStore(options.fillDefaults())
+	if _, err := s.options.FileSystem.Stat(options.Directory); errors.Is(err, fs.ErrNotExist) {
+		return s.releaseDirectory()
+	}
+	number, err := s.acquireDirectory()
+	if err == nil && number != 0 {
+		if err = s.reclaimClosedGeneration(number); errors.Is(err, errSpaceReclaimed) {
+			err = nil
+		}
+	}
+	return errors.Join(err, s.releaseDirectory())
+}
 
 // reclaimClosedGeneration is removeFlushedLog for a generation that cannot open on a full disk. It returns
 // errSpaceReclaimed if it has removed a file.

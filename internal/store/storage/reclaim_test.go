@@ -132,6 +132,29 @@ func TestOpenOnFullDiskReleasesFlushedLog(t *testing.T) {
 	})
 }
 
+func TestReclaimSpaceRemovesOnlyFlushedLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, history := vfs.NewCrashableMem(), newModel(1)
+		store := openTestStore(t, disk)
+		for len(listLogPaths(t, disk)) < minLogFileCount || store.current.Load().flushedPosition.Load()+5 < uint64(store.GetPosition()) {
+			history.applySegments(t, store, 1)
+			synctest.Wait()
+		}
+		history.applySegments(t, store, 3)
+		require.NoError(t, store.Sync())
+		synctest.Wait()
+		options, crashed := store.options, disk.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, store.Close())
+		options.FileSystem = crashed
+		require.NoError(t, ReclaimSpace(options))
+		require.Less(t, len(listLogPaths(t, crashed)), minLogFileCount/2)
+		store = openTestStore(t, crashed)
+		defer func() { require.NoError(t, store.Close()) }()
+		require.Equal(t, history.position, store.GetPosition())
+		history.requireState(t, store)
+	})
+}
+
 // The deletes are in the memtable, or in a table in which values hide them from Pebble's own heuristics.
 func TestScansRemoveTheDeletedKeysThatTheyPass(t *testing.T) {
 	const deletedCount = 20_000

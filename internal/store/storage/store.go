@@ -45,13 +45,17 @@ func Open(options Options) (*Store, error) {
 	return s, err
 }
 
-func tryOpen(options Options) (*Store, error) {
-	s := &Store{
+func newStore(options Options) *Store {
+	return &Store{
 		options:    options,
 		failure:    failure{logger: options.Logger, done: make(chan struct{})},
 		blockCache: pebble.NewCache(options.BlockCacheBytes),
 		closing:    make(chan struct{}),
 	}
+}
+
+func tryOpen(options Options) (*Store, error) {
+	s := newStore(options)
 	if err := s.openDirectory(); err != nil {
 		return nil, fmt.Errorf("open store in directory=%s: %w", options.Directory, errors.Join(err, s.releaseDirectory()))
 	}
@@ -60,24 +64,13 @@ func tryOpen(options Options) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) openDirectory() (err error) {
+func (s *Store) openDirectory() error {
 	fileSystem, directory := s.options.FileSystem, s.options.Directory
 	if err := errors.Join(createDirectory(fileSystem, directory), fileSystem.RemoveAll(directory+removedSuffix)); err != nil {
 		return err
 	}
-	if s.lock, err = fileSystem.Lock(fileSystem.PathJoin(directory, lockFileName)); err != nil {
-		s.lock = nil
-		return fmt.Errorf("lock the directory, which another process may be using: %w", err)
-	}
-	var number uint64
-	if s.marker, number, err = openMarker(guardedFileSystem{FS: fileSystem, failure: &s.failure}, directory); err != nil {
-		return err
-	}
-	// A process can end between moving the marker and syncing it.
-	if err := s.failure.record(syncDirectory(fileSystem, directory)); err != nil {
-		return err
-	}
-	if err := errors.Join(s.marker.RemoveObsolete(), removeOtherGenerations(fileSystem, directory, number)); err != nil {
+	number, err := s.acquireDirectory()
+	if err != nil {
 		return err
 	}
 	s.lastGenerationNumber.Store(max(number, 1))
@@ -89,6 +82,26 @@ func (s *Store) openDirectory() (err error) {
 		return errors.Join(err, s.reclaimClosedGeneration(number))
 	}
 	return err
+}
+
+// acquireDirectory locks the directory and returns its current generation, after it has removed the others.
+func (s *Store) acquireDirectory() (number uint64, err error) {
+	fileSystem, directory := s.options.FileSystem, s.options.Directory
+	if s.lock, err = fileSystem.Lock(fileSystem.PathJoin(directory, lockFileName)); err != nil {
+		s.lock = nil
+		return 0, fmt.Errorf("lock the directory, which another process may be using: %w", err)
+	}
+	if s.marker, number, err = openMarker(guardedFileSystem{FS: fileSystem, failure: &s.failure}, directory); err != nil {
+		return 0, err
+	}
+	// A process can end between moving the marker and syncing it.
+	if err := s.failure.record(syncDirectory(fileSystem, directory)); err != nil {
+		return 0, err
+	}
+	if err := errors.Join(s.marker.RemoveObsolete(), removeOtherGenerations(fileSystem, directory, number)); err != nil {
+		return 0, err
+	}
+	return number, nil
 }
 
 func (s *Store) getGenerationDirectory(number uint64) string {
