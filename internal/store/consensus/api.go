@@ -45,11 +45,12 @@ type StateMachine interface {
 	// GetAppliedIndex returns the Index of the last Entry that the state includes, 0 for an empty
 	// state. It is stored atomically with the rows, so that a snapshot carries it.
 	GetAppliedIndex() uint64
-	// ReadEpoch returns the argument of the last StartEpoch that the state includes, or 0.
+	// ReadEpoch returns the epoch of the last StartEpoch that the state includes, or 0.
 	ReadEpoch() (uint64, error)
 	// StartEpoch precedes the first entry after a recovery that has accepted a loss. epoch is the time of
-	// that recovery, in seconds since 1970. Like Apply, it need not sync.
-	StartEpoch(epoch uint64) error
+	// that recovery, in seconds since 1970. The lost history can have other commits at the commit indexes above
+	// keptIndex, which is the same on all members and can exceed the state's. Like Apply, it need not sync.
+	StartEpoch(epoch uint64, keptIndex freshness.CommitIndex) error
 	// BoundCommitIndex returns a commit index that the state does not exceed once it has applied entries. It
 	// runs concurrently with the other methods.
 	BoundCommitIndex(entries []Entry) freshness.CommitIndex

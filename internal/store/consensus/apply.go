@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sort"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
 	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
@@ -20,10 +22,25 @@ const (
 	tagData byte = iota
 	// tagRestartNonce precedes the incarnation of a recovering member.
 	tagRestartNonce
+	// tagKeptIndex precedes the keptIndex for StateMachine.StartEpoch. An earlier release applies it as an empty entry.
+	tagKeptIndex
 )
 
 func encodeRestartNonce(incarnation uint64) []byte {
 	return binary.LittleEndian.AppendUint64([]byte{tagRestartNonce}, incarnation)
+}
+
+// attachKeptIndex writes this new leader's commit index into the empty entry that starts its term, if that entry can
+// start an epoch. The entries in between were not known to be committed, so the lost history can have other commits at
+// their indexes. raft shares entries with its log and its messages, so this must precede the handling of those.
+func (n *Node) attachKeptIndex(entries []*raftpb.Entry) {
+	term := n.raft.BasicStatus().GetTerm()
+	i := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetTerm() == term })
+	// The whole log of a sole voter is committed.
+	if i >= 0 && recovery.ComputeEpoch(term) > recovery.ComputeEpoch(n.applier.getPosition().Term) && n.membership.countVoters() > 1 {
+		_, keptIndex := n.applier.machine.GetLineage()
+		entries[i].Data = binary.LittleEndian.AppendUint64([]byte{tagKeptIndex}, uint64(keptIndex))
+	}
 }
 
 // appliedState is a committed position and the membership as of it.
@@ -69,6 +86,8 @@ type applyBatch struct {
 	responses []*raftpb.Message
 	// hasOwnNonce says that an entry carries this process's restart nonce.
 	hasOwnNonce bool
+	// keptIndexes holds the value of each entry with tagKeptIndex, by Entry.Index.
+	keptIndexes map[uint64]freshness.CommitIndex
 }
 
 // addEntry takes the next entry and the membership as of it.
@@ -78,6 +97,11 @@ func (b *applyBatch) addEntry(entry *raftpb.Entry, members *membership) {
 		committed.Data = data[1:]
 	} else if entry.GetIndex() == recovery.BootstrapIndex {
 		committed.Data = decodeInitialData(entry)
+	} else if entry.GetType() == raftpb.EntryNormal && len(data) == 1+8 && data[0] == tagKeptIndex {
+		if b.keptIndexes == nil {
+			b.keptIndexes = map[uint64]freshness.CommitIndex{}
+		}
+		b.keptIndexes[committed.Index] = freshness.CommitIndex(binary.LittleEndian.Uint64(data[1:]))
 	}
 	b.entries, b.end = append(b.entries, committed), appliedState{Position: getPosition(entry), membership: members}
 }
@@ -133,7 +157,11 @@ func (a *applier) applyEntries(batch *applyBatch) error {
 	entries, epoch := skipEntriesThrough(batch.entries, position.Index), recovery.ComputeEpoch(position.Term)
 	for len(entries) > 0 {
 		if next := recovery.ComputeEpoch(entries[0].Term); next > epoch {
-			if err := a.machine.StartEpoch(next); err != nil {
+			keptIndex, isKnown := batch.keptIndexes[entries[0].Index]
+			if !isKnown {
+				keptIndex = freshness.MaxCommitIndex
+			}
+			if err := a.machine.StartEpoch(next, keptIndex); err != nil {
 				return fmt.Errorf("start epoch=%d at index=%d: %w", next, entries[0].Index, err)
 			}
 			epoch = next

@@ -87,6 +87,9 @@ func (n *Node) handleTick() {
 func (n *Node) processReady() {
 	for n.raft.HasReady() {
 		ready := n.raft.Ready()
+		if ready.SoftState != nil && ready.RaftState == raft.StateLeader {
+			n.attachKeptIndex(ready.Entries)
+		}
 		if ready.Snapshot != nil {
 			n.appendTimes.recordAppend(nil, n.env.Clock.Now())
 			n.adoptSnapshot(ready.Snapshot)

@@ -52,6 +52,29 @@ func TestDamagedMajorityDoesNotRecoverByItself(t *testing.T) {
 	})
 }
 
+func TestEpochKeepsNoIndexOfUncommittedEntry(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitForConvergence(c.members...)
+		time.Sleep(time.Second)
+		survivor, keptIndex := c.findLeader(), uint64(len(c.history.listEntries()))
+		erased := c.listOthers(survivor)
+		c.cutPower(erased...)
+		uncommitted, err := c.propose("uncommitted")
+		require.NoError(c.T, err)
+		time.Sleep(time.Second)
+		c.kill(survivor)
+		c.wipe(erased...)
+		c.start(c.members...)
+		c.acceptLossOfMajority()
+		require.True(c.T, c.isCommitted(uncommitted))
+		for _, m := range c.members {
+			if machine := m.process.Load().machine; m == survivor || machine.getRestoreCount() == 0 {
+				require.Equal(c.T, keptIndex, machine.keptIndex.Load(), "member=%s", m.name)
+			}
+		}
+	})
+}
+
 func TestEarlierDamageDoesNotDelayRecovery(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		for _, m := range c.members {

@@ -57,6 +57,9 @@ func (h *history) listEntries() []Entry {
 
 // listMachine is a StateMachine whose state is the list of all entries. Only Sync writes it to disk.
 type listMachine struct {
+	// keptIndex is that of the last StartEpoch.
+	keptIndex atomic.Uint64
+
 	name       string
 	history    *history
 	fileSystem vfs.FS
@@ -132,11 +135,12 @@ func (m *listMachine) ReadEpoch() (uint64, error) {
 	return m.epoch, nil
 }
 
-func (m *listMachine) StartEpoch(epoch uint64) error {
+func (m *listMachine) StartEpoch(epoch uint64, keptIndex freshness.CommitIndex) error {
 	if epoch <= m.epoch {
 		return fmt.Errorf("epoch=%d follows epoch=%d", epoch, m.epoch)
 	}
 	m.epoch = epoch
+	m.keptIndex.Store(uint64(keptIndex))
 	return nil
 }
 

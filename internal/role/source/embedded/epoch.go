@@ -45,7 +45,7 @@ func (m *epochMachine) ReadEpoch() (uint64, error) {
 }
 
 // StartEpoch implements consensus.StateMachine. It raises the commit index to microseconds since 1970.
-func (m *epochMachine) StartEpoch(epoch uint64) error {
+func (m *epochMachine) StartEpoch(epoch uint64, keptIndex freshness.CommitIndex) error {
 	position, start := m.store.GetPosition(), freshness.CommitIndex(epoch*uint64(time.Second/time.Microsecond))
 	if start <= position {
 		start = position + fallbackEpochGap
@@ -54,7 +54,7 @@ func (m *epochMachine) StartEpoch(epoch uint64) error {
 	if err != nil {
 		return err
 	}
-	encodedGaps, err := json.Marshal(append(gaps, config.IndexGap{After: position, Before: start}))
+	encodedGaps, err := json.Marshal(append(gaps, config.IndexGap{After: min(position, keptIndex), Before: start}))
 	if err != nil {
 		return err
 	}

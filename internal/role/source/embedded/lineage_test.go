@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/store/consensus"
@@ -75,9 +76,12 @@ func TestChangeLogAndLineageStartAtEpoch(t *testing.T) {
 	machine.applyOrigins(origin{2, 7}, origin{2, 7})
 	database := &Database{Store: machine.store}
 	database.machine.store, database.machine.onApplied = machine.store, machine.onApplied
-	require.NoError(t, errors.Join(database.machine.load(), database.machine.StartEpoch(1000)))
+	require.NoError(t, errors.Join(database.machine.load(), database.machine.StartEpoch(1000, 1)))
 	start, visitAll := database.GetPosition(), func(change.Segment) bool { return true }
 	require.ErrorIs(t, database.ReadChanges(2, visitAll), change.ErrTruncated)
 	require.NoError(t, database.ReadChanges(start, visitAll))
 	require.Equal(t, start, database.GetTracker().GetLineage().GetStart())
+	gaps, err := database.ReadEpochGaps()
+	require.NoError(t, err)
+	require.Equal(t, config.IndexGaps{{After: 1, Before: start}}, gaps)
 }
