@@ -28,6 +28,8 @@ type checker struct {
 	usesRevisedSemantics bool
 	// canonicalTextCount counts the conversions of Definition.HasCanonicalText. Any of them changes TypeText too.
 	canonicalTextCount int
+	// comparesBinaryValues is set by compileComparedOperands, and changes TypeText.
+	comparesBinaryValues bool
 	// joinsWrittenKeys is set while a join of keys that have the spelling of their writers is compiled.
 	joinsWrittenKeys bool
 }
@@ -67,6 +69,9 @@ func (c *checker) formatTypeText() string {
 	}
 	if c.canonicalTextCount > 0 {
 		text = append(text, "canonical text"...)
+	}
+	if c.comparesBinaryValues {
+		text = append(text, "binary floats"...)
 	}
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }

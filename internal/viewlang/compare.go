@@ -164,7 +164,7 @@ func (c *checker) prepareMemberEquality(a, b *valueType) (convertA, convertB con
 }
 
 func (c *compiler) compileEquality(n *ast.BinaryNode) *program {
-	left, right := c.compileNode(n.Left), c.compileNode(n.Right)
+	left, right := c.compileComparedOperands(n)
 	convertLeft, convertRight, err := c.prepareEquality(left.valueType, right.valueType)
 	c.reportOperands(n, err, n.Left, n.Right)
 	c.recordRealComparison(n.Left, n.Right)
@@ -269,7 +269,7 @@ func (c *compiler) newOrderFunction(result typeSet, call exactFunction, compared
 
 // compileOrdering compiles <, <=, > and >=.
 func (c *compiler) compileOrdering(n *ast.BinaryNode, accepts func(order int) bool) *program {
-	left, right := c.compileNode(n.Left), c.compileNode(n.Right)
+	left, right := c.compileComparedOperands(n)
 	a, b, order := left.valueType, right.valueType, c.definition.collation
 	compared, err := findComparedType(a, b)
 	if min(a.kind, b.kind) == kindNull {

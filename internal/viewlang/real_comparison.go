@@ -18,9 +18,13 @@ var errRealComparison = errors.New("SQL compares a real by its binary value, and
 
 // recordRealComparison adds to RealComparisons if the comparison of left and right can have another result in SQL.
 func (c *compiler) recordRealComparison(left, right ast.Node) {
-	if c.hasRealLeaves(left) && !c.comparesAsReal(right) || c.hasRealLeaves(right) && !c.comparesAsReal(left) {
+	if c.canRealComparisonDiffer(left, right) {
 		c.recordDifferenceFromSQL(c.expression, errRealComparison)
 	}
+}
+
+func (c *compiler) canRealComparisonDiffer(left, right ast.Node) bool {
+	return c.hasRealLeaves(left) && !c.comparesAsReal(right) || c.hasRealLeaves(right) && !c.comparesAsReal(left)
 }
 
 func (c *compiler) hasRealLeaves(node ast.Node) bool {

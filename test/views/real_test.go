@@ -50,3 +50,46 @@ func TestCheckRefusesArithmeticOnAFloat(t *testing.T) {
 		assert.Equal(t, isRefused, strings.Contains(catalog.FormatScript(findings), "apply float() to it"), selection)
 	}
 }
+
+func TestStoredViewComparesFloatsAsSQLOnceFinalized(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute("CREATE TABLE rates (id int PRIMARY KEY, share real, other real, wide float8, exact numeric, n bigint, spare real, odd real)")
+	server.Execute(`INSERT INTO rates SELECT i, i / 100.0, (i % 7 + 1) / 10.0, i / 100.0, i / 100.0, i,
+		nullif(i % 3, 0) / 10.0, (ARRAY['NaN', 'Infinity', '-Infinity', '0.1'])[i % 4 + 1]::real FROM generate_series(1, 200) AS i`)
+	d := loadDatabase(t, server, map[string]string{"rate": formatMapping("rates", "rate:<id>")})
+	compileView := func(condition string, isFinalized bool) *config.View {
+		text := d.formatConfig([]string{"rate"}, map[string]string{"v": `from: 'rate:<id>', key: 'v:<id>', select: "` + condition + `"`})
+		cfg, err := config.ParseTyped("test.yaml", text, config.Typing{Tables: d.tables, HasCanonicalText: isFinalized})
+		require.NoError(t, err)
+		return cfg.FindTable([]byte("v")).View
+	}
+	convertToSQL := strings.NewReplacer("(row.spare ?? 0.3)", "coalesce(spare, 0.3)", "row.", "", "==", "=")
+	for _, condition := range []string{
+		"row.share * 100 > 10", "row.share * 100 == row.n", "row.share > 0.1", "0.1 != row.share", "row.share >= row.exact",
+		"row.share == row.wide", "row.wide * 100 <= row.n", "row.wide + 0.2 == row.exact + 0.2", "-row.share < -0.1",
+		"row.share * row.other > row.exact * row.other", "row.share + row.other - row.other == row.share",
+		"row.share / row.other >= 3", "(row.spare ?? 0.3) * 10 > 3", "row.odd > 0.1", "row.wide / 0.01 == row.n",
+	} {
+		before, after := compileView(condition, false), compileView(condition, true)
+		assert.NotEqual(t, before.Fingerprint, after.Fingerprint, condition)
+		built, differenceCount := d.buildView(after), 0
+		for _, row := range d.queryTexts("SELECT 'v:' || id, (" + convertToSQL.Replace(condition) + ")::text FROM rates") {
+			key, expected := string(row[0]), string(row[1])
+			require.Equal(t, expected, built.readRow(key), "%s at %s", condition, key)
+			require.Equal(t, expected, d.computeRow(after, key), "%s at %s", condition, key)
+			if d.computeRow(before, key) != expected {
+				differenceCount++
+			}
+		}
+		t.Logf("%s: %d rows differ before finalizing", condition, differenceCount)
+	}
+	for _, condition := range []string{
+		"row.share > '0.1'", "row.share > 0.5", "row.share == row.other", "row.wide > 0.1", "row.exact * 100 > row.n",
+		"float(row.share) * 100 > 10", "(row.n > 1 ? row.wide : row.share) > 0.1",
+	} {
+		assert.Equal(t, compileView(condition, false).Fingerprint, compileView(condition, true).Fingerprint, condition)
+	}
+	view := compileView("row.spare == 0.1", true)
+	assert.Equal(t, d.computeRow(compileView("row.spare == 0.1", false), "v:3"), d.computeRow(view, "v:3"), "a null operand")
+}
