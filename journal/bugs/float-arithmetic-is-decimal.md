@@ -8,8 +8,17 @@
 - **Rejected on paper:** binary arithmetic. SQL's sum of floats depends on the order of its terms, which an incremental view cannot repeat.
 - **Tests:** `TestCompileRecordsFloatArithmetic`, `TestCheckRefusesArithmeticOnAFloat`.
 - **Cost:** a new or changed view of that kind needs an edit. Nothing for each row.
-- **What remains:** a stored view keeps the decimal meaning until it is repaired. `postgres check` reports it.
+
+## Stored views
+
+- **Fix:** from cluster version 5, a comparison whose operands have known SQL types rounds each column and each result to its binary type, as SQL does. That covers number columns, literals, `+`, `-`, `*`, `/` and `??` with a literal. It refuses no row that SQL can compute.
+- **Test:** `TestStoredViewComparesFloatsAsSQLOnceFinalized` compares 15 conditions on 200 rows with PostgreSQL 18. Of the 3,000 results, 860 differed before, and none does now.
+- **Upgrade:** one run upgraded four nodes of 681ca51c with such a view and an aggregate above it. Both kept their rows until `cluster finalize`, and then had SQL's. All 2,830 reads during that command were fresh.
+- **Cost:** `cluster finalize` rebuilds those views, and no other for this reason. Their comparisons use rational numbers instead of the plain evaluator, which was not timed.
+- **Rejected on paper:** failing each row whose float is not exactly its text, which refuses `0.3 * 100 > 10` although both results agree.
+  Rounding outside a comparison, because the value then reaches sums and views that do not know its SQL type, where a result that is right today could become wrong.
+- **What remains:** a selected or summed result, `in`, and a comparison with a function or another choice use the decimal text until the view is repaired. `postgres check` reports it.
 
 ## Review
 
-Model-labelled, by a model that did not write the text above. Its tests fail without the fix. A node can recognize such a stored view, so it could refuse it. That would stop a served view during an upgrade, which must need no stop, and has had no attempt.
+Model-labelled, by a model that did not write the text above. Its tests fail without the fix. A node can recognize such a stored view, so it could refuse it. That would stop a served view during an upgrade, which must need no stop, and has had no attempt. (This review precedes the section on stored views.)

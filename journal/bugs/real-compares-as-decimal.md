@@ -6,6 +6,6 @@
 - **Fix:** the compiler records each `==`, `!=`, `<`, `<=`, `>`, `>=` and `in` of a `real` that can differ, and `postgres check` and `config apply` refuse the view with its repairs.
   Another `real`, a quoted literal that is the text of a `real`, and a number that is both its text and its binary value, such as `0` or `0.5`, give SQL's result and pass.
 - **Rejected:** comparing binary values. It needs a second meaning of stored views behind the cluster version, and SQL has a rule for each pair of types.
-- **Still open:** a stored view keeps its rows until it is repaired. [Arithmetic](float-arithmetic-is-decimal.md) is now refused too.
+- **Later:** [arithmetic](float-arithmetic-is-decimal.md) is refused too, and most comparisons of a stored view use binary values from cluster version 5.
 - **Tests:** `TestCompileRecordsComparisonsOfARealThatDifferInSQL`, `TestCheckRefusesComparisonOfARealThatDiffersFromSQL`.
 - **Cost:** a file with such a comparison needs an edit. Nothing for each row.
