@@ -2,10 +2,12 @@
 
 - **Found by:** a model's reading, as the remainder of [the unverified label](unverified-age-labels-answer.md). It has not been shown with real processes.
 - **Cause:** a fill from before the window took the replica's own age if the cache had no watermark for its index. A replica that was frozen while cut off understates that age.
-- **Fix:** with the embedded source, such a fill has only the age that the cache's own watermarks give its index. Without one, the read escalates or is refused.
+- **Fix:** such a fill has only the age that the cache's own watermarks give its index. Without one, the read escalates or is refused.
+  An answer of an outdated PostgreSQL table keeps the replica's age. A field of the response names those answers. 681ca51c does not send it, so before cluster version 5 every PostgreSQL table keeps that age.
 - **What failed:** the first fix had refused every unverified age, also that of an outdated PostgreSQL table, and was reverted. Requiring a verified age in `mayUseMoment` changed no result, because these fills do not pass it.
-  On PostgreSQL, this fix failed `TestOutdatedTableAgesWithItsViews` in 1 of 3 runs: a key of the outdated table was not degraded within a minute. A restarted cache has only the replica's age for such a table, so PostgreSQL is exempt.
-- **Test:** `TestFillFromBeforeEveryWatermarkHasNoAge`, for a key and a page.
+  On PostgreSQL, this fix failed `TestOutdatedTableAgesWithItsViews` in 1 of 3 runs: a key of the outdated table was not degraded within a minute. A restarted cache has only the replica's age for such a table, so PostgreSQL was first exempt as a whole.
+  By a reading of `observeOutdatedTable`, a cache that knows the table's status refuses a fill without an age, and one that does not know it escalates. That would explain why only some runs failed; it was not traced.
+- **Test:** `TestFillFromBeforeEveryWatermarkHasNoAge`, for a key and a page on both sources. `TestRestartedCacheLabelsOutdatedTableWithReplicaAge` fails in the model if the field is ignored.
 - **Cost:** 150 misses on a degrade path, in the tests' model of a cache whose replicas lag by 20 s:
 
   | cache | window | before | after |
@@ -15,4 +17,4 @@
   | started during the lag | overflows | 150 degraded | 150 escalated, or refused without tokens |
 
   The last row also applies to a lag of over 17 minutes, for which a cache keeps no watermark.
-- **What remains:** the whole case on PostgreSQL. A fill that says whether its table is outdated would narrow it to those tables.
+- **What remains:** outdated tables, and PostgreSQL before cluster version 5.

@@ -168,6 +168,8 @@ const (
 type Answer struct {
 	State State
 	Found bool
+	// IsOutdated, in the answer of a stored dataset, says that AsOf is the last valid index of an outdated table.
+	IsOutdated bool
 	// Code is the kind of a refusal.
 	Code  Code
 	Value []byte

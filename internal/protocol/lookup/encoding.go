@@ -209,6 +209,7 @@ func DecodeMonitoredResponse(
 		// An answer without an interval is valid at its as-of.
 		bounded := answer
 		bounded.ValidThrough = max(answer.ValidThrough, answer.AsOf)
+		bounded.IsOutdated = header.outdatedThrough != 0 && answer.AsOf <= header.outdatedThrough
 		if answer.ValidFrom == 0 {
 			bounded.ValidFrom = answer.AsOf
 		}

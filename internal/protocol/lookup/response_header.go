@@ -42,6 +42,8 @@ type ResponseHeader struct {
 	Reading freshness.ClockReading
 	// blockedViews is shared by the answered items, since one read has one index of its dataset.
 	blockedViews *keyspace.ViewSet
+	// outdatedThrough is the highest AsOf of an answer with IsOutdated, or zero. The other answers have a higher one.
+	outdatedThrough freshness.CommitIndex
 }
 
 // The optional fields of a response.
@@ -54,6 +56,7 @@ const (
 	tagShedding
 	tagWarming
 	tagClockReading
+	tagOutdatedThrough
 )
 
 func (h *ResponseHeader) appendHeader(buffer []byte, items []Item) []byte {
@@ -67,6 +70,13 @@ func (h *ResponseHeader) appendHeader(buffer []byte, items []Item) []byte {
 			break
 		}
 	}
+	var outdatedThrough freshness.CommitIndex
+	for i := range items {
+		if items[i].IsOutdated {
+			outdatedThrough = max(outdatedThrough, items[i].AsOf)
+		}
+	}
+	buffer = codec.AppendUintField(buffer, tagOutdatedThrough, outdatedThrough)
 	if h.NodeState != (NodeState{}) {
 		buffer = codec.AppendUintField(buffer, tagQueueDelay, h.QueueDelay)
 		buffer = codec.AppendUintField(buffer, tagExcess, h.Excess)
@@ -88,6 +98,7 @@ func ReadResponseHeader(decoder *codec.Decoder) ResponseHeader {
 	header.Reading = freshness.GetClockReading(fields, tagClockReading)
 	if header.Reading.ClockID == 0 || len(fields) > freshness.ClockFieldBytes {
 		header.blockedViews = keyspace.DecodeViewSet(fields.GetString(tagBlockedViews))
+		header.outdatedThrough = freshness.CommitIndex(fields.GetUint(tagOutdatedThrough))
 		header.HasWaitedForFloor, header.IsCatchingUp = fields.GetBool(tagFloorWait), fields.GetBool(tagCatchingUp)
 		header.QueueDelay = min(fields.GetDuration(tagQueueDelay), MaxDuration)
 		header.IsShedding, header.IsWarming = fields.GetBool(tagShedding), fields.GetBool(tagWarming)

@@ -124,7 +124,7 @@ func (g *keyGroup) limitItem(item *lookup.Item, valid tablestatus.Interval, outd
 	case item.Floor > valid.Through:
 		item.RefuseWithCode(lookup.CodeFloorNotReached, outdated.describeRefusal())
 	default:
-		item.AsOf, item.ValidThrough = valid.Through, valid.Through
+		item.AsOf, item.ValidThrough, item.IsOutdated = valid.Through, valid.Through, true
 		item.Moment = min(item.Moment, g.dataset.GetTracker().FindWatermark(valid.Through).Moment)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
@@ -202,10 +203,13 @@ func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, 
 	return entry, isCovered
 }
 
-// stampUncoveredFill discards the upstream's age, which can omit a freeze of its clock. On PostgreSQL that age stays
-// as a label, because a cache that has started while a table is outdated has no other for it.
+// stampUncoveredFill discards the upstream's age, which can omit a freeze of its clock. For an outdated table that age
+// stays as a label, because a cache that has started since has no other. Before version.Bindings, an upstream may not
+// set IsOutdated.
 func (d *dataset) stampUncoveredFill(answer *lookup.Answer) {
-	if d.cache.layout.Load().config.Postgres == nil {
+	mayBeOutdated := answer.IsOutdated ||
+		d.cache.layout.Load().config.Postgres != nil && !d.cache.env.Endpoint.ClusterVersion.IsActive(version.Bindings)
+	if !mayBeOutdated {
 		answer.Moment = freshness.UnknownMoment
 	}
 	answer.Moment = max(answer.Moment, d.findVerifiedMoment(answer.AsOf))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
@@ -43,8 +44,16 @@ func TestFreezeInvalidatesEveryAgeUntilTheStreamMeasuresIt(t *testing.T) {
 
 // The replicas' clocks may have been frozen before the cache started.
 func TestFillFromBeforeEveryWatermarkHasNoAge(t *testing.T) {
-	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+	t.Run("embedded", func(t *testing.T) { checkFillFromBeforeEveryWatermark(t, "") })
+	t.Run("postgres", func(t *testing.T) { checkFillFromBeforeEveryWatermark(t, withPostgres) })
+}
+
+func checkFillFromBeforeEveryWatermark(t *testing.T, settings string) {
+	runWithCluster(t, settings, 1, func(t *testing.T, c *testCluster) {
 		c.source.hasTokens.Store(false)
+		if settings == withPostgres {
+			c.model.commitWrite("_table:stock", "")
+		}
 		c.model.commitWrite("stock:{u1}:a", "old")
 		time.Sleep(settleDelay)
 		setLag(c.replicas, time.Hour)
@@ -63,5 +72,22 @@ func TestFillFromBeforeEveryWatermarkHasNoAge(t *testing.T) {
 		require.Equal(t, lookup.StateRefused, c.readPage(0, "stock:{u1}:", lookup.Range{Limit: 10}, 0).State)
 		c.source.hasTokens.Store(true)
 		require.Equal(t, "new", string(c.requireFresh(0, "stock:{u1}:a", 0).Value))
+	})
+}
+
+func TestRestartedCacheLabelsOutdatedTableWithReplicaAge(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		c.source.hasTokens.Store(false)
+		valid := c.model.commitWrite("_table:stock", "", "stock:{u1}:a", "old")
+		time.Sleep(settleDelay)
+		status := tablestatus.Status{Cause: "DDL", LastValid: tablestatus.Interval{From: valid, Through: valid}}
+		c.model.commitWrite("_table:stock", string(status.Encode()))
+		time.Sleep(5 * time.Second)
+		c.model.commitWrite("strict:a", "1")
+		c.restartCache(0)
+		time.Sleep(5 * time.Second)
+
+		actual := c.readKey(0, "stock:{u1}:a", 0)
+		require.Equal(t, freshness.StatusDegraded, actual.status, actual.Reason)
 	})
 }

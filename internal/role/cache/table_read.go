@@ -322,7 +322,7 @@ func (k *keyTask) acceptAnswer(answer *lookup.Answer, entry *entrytable.Entry, i
 		t.cause = failure{lookup.CodeRowFailed, t.route.describeBlockedView()}
 	case answer.Moment >= k.item.Moment:
 		k.item.Answer = *answer
-		k.item.Limits, k.item.BlockedViews = t.limits, nil
+		k.item.Limits, k.item.BlockedViews, k.item.IsOutdated = t.limits, nil, false
 	}
 }
 
