@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -131,11 +130,6 @@ func (h *handler) serveCommit(call wire.Call, principal *security.Principal, sta
 	}
 }
 
-// epochReader is a lookup.Reader that follows the epochs of the source.
-type epochReader interface {
-	ComputeEpochLimit(described *config.Config) freshness.CommitIndex
-}
-
 func (h *handler) serveDescribe(call wire.Call) {
 	// Settings that the cache does not serve with must not renew the lease of a local cache.
 	awaitsSettings, settings := h.env.AwaitsSettings.Load(), h.env.GetSettings()
@@ -152,7 +146,7 @@ func (h *handler) serveDescribe(call wire.Call) {
 		return
 	}
 	var epochLimit freshness.CommitIndex
-	if reader, hasEpochs := h.service.Reader.(epochReader); hasEpochs {
+	if reader, hasEpochs := h.service.Reader.(service.EpochReader); hasEpochs {
 		epochLimit = reader.ComputeEpochLimit(settings.Config)
 	}
 	call.ReplyInline(func(buffer []byte) []byte {

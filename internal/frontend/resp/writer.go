@@ -66,6 +66,9 @@ type replyWriter struct {
 	catalogRevision int
 	// hasInvalidFloor says that the session has seen a lost commit. Only a new connection starts another session.
 	hasInvalidFloor atomic.Bool
+	// highestFloor is that of floors at the last checkFloorJumps.
+	highestFloor freshness.CommitIndex
+	floorJumps   []floorJump
 }
 
 func (w *replyWriter) hasOutput() bool { return w.output != nil }
@@ -167,12 +170,17 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 		case c.kind == kindShedResults:
 			output.data = appendShedResults(output.data, int(c.end))
 		case c.kind == kindWrite:
+			w.checkFloorJumps()
 			state = w.encodeWrite(j.writes[c.start], c.isRESP3)
 		case isReading:
 			state = stateWaiting
 		case c.kind == kindSnapshot:
+			w.checkFloorJumps()
 			state = w.checkSnapshot(j, c, now)
 		default:
+			if c.kind.isSessionRead() {
+				w.refuseAfterLostFloor(j.getItems(c))
+			}
 			if c.kind == kindGet && !j.isTransaction {
 				if count := w.encodeGets(j, now); count > 0 {
 					j.encodedCount += count

@@ -3,6 +3,7 @@ package service
 import (
 	"fmt"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
@@ -76,6 +77,25 @@ func (f *Floors) AddWriteFloor(catalog *Catalog, name []byte, index freshness.Co
 	for _, path := range catalog.config.ListAffectedPaths(name) {
 		f.Paths.RaiseFloor(catalog.getPathID(path), index)
 	}
+}
+
+// EpochReader is a lookup.Reader that follows the epochs of the source.
+type EpochReader interface {
+	ComputeEpochLimit(described *config.Config) freshness.CommitIndex
+}
+
+// FindRaisedFloorRefusal returns an empty reason unless an epoch between floor and raisedFloor has lost the commit at
+// floor, or may have.
+func (s *Service) FindRaisedFloorRefusal(floor, raisedFloor freshness.CommitIndex) (_ lookup.Code, reason string) {
+	cfg := s.Env.Config.Load()
+	switch reader, hasEpochs := s.Reader.(EpochReader); {
+	case !hasEpochs || cfg.Postgres != nil:
+	case cfg.Restore.EpochGaps.Contains(floor):
+		return lookup.CodeInvalidFloor, "the session is invalid: `source declare-lost` has given up a commit that it has seen"
+	case raisedFloor >= reader.ComputeEpochLimit(cfg):
+		return lookup.CodeUnavailable, "the session's floor may be of a new epoch, whose lost commits the node's settings do not list yet"
+	}
+	return 0, ""
 }
 
 // IsBelowFloor reports whether answer may have been overwritten before floor.
