@@ -6,4 +6,4 @@
 - **Fix:** while a table is outdated, a load reads at the watch's own floor. The state is the intersection of the answers' validity intervals, with the age of the answer that ends first. No change is passed on until the table's next status.
 - **Rejected on paper:** rewinding the feeds' observation to the last valid index. It would repeat the read path's rules for that index's age, and the status on this cache can differ from that of another shard's feed.
 - **Test:** `TestWatchOfOutdatedTableAgesAsItsKeysDo`.
-- **Cost:** a watch loads its rows once more for each status of an outdated table. One whose row in another table has changed since is refused, because no common as-of remains.
+- **Cost:** a watch loads its rows once more when a table becomes outdated. One whose row in another table has changed since is refused, because no common as-of remains.

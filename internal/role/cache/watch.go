@@ -146,7 +146,7 @@ func (w *rowWatch) followLayout(current *layout) error {
 		return err
 	}
 	if w.plan != nil {
-		if !next.continuesFrom(w.plan) || !w.load.isComplete() || w.load.isOutdated {
+		if !next.continuesFrom(w.plan) || !w.load.isComplete() || w.load.isOutdated() {
 			w.discardState()
 		}
 		w.plan.releaseFeeds()
@@ -182,12 +182,12 @@ func (w *rowWatch) appendSteps(ctx context.Context, dueAt clock.Time) (<-chan st
 		w.refuseIfDue(dueAt, cause)
 		return observed.progressChanged, nil
 	}
-	outdatedReason := w.describeOutdatedTable()
-	if w.load.isOutdated != (outdatedReason != "") {
+	lastValid, outdatedReason := w.describeOutdatedTable()
+	if w.load.lastValid != lastValid {
 		w.discardState()
 	}
 	if w.queue != nil && w.load.isComplete() {
-		if w.load.isOutdated {
+		if w.load.isOutdated() {
 			return w.passOutdatedState(ctx, outdatedReason, dueAt)
 		}
 		return w.passChanges(ctx, &observed, dueAt)
@@ -197,8 +197,8 @@ func (w *rowWatch) appendSteps(ctx context.Context, dueAt clock.Time) (<-chan st
 		return nil, nil
 	}
 	if w.queue == nil {
-		w.beginLoad(outdatedReason != "")
-	} else if w.queue.IsBroken() {
+		w.beginLoad(lastValid)
+	} else if !w.load.isOutdated() && w.queue.IsBroken() {
 		return w.handleBrokenQueue(ctx, dueAt)
 	}
 	for _, feed := range w.plan.feeds {

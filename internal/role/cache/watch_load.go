@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/rowwatch"
+	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
 	"github.com/betterfield/freshpath/internal/stream/fanout"
 )
 
@@ -44,11 +45,13 @@ type watchLoad struct {
 	page           lookup.Range
 	// rowsBytes is the memory that rows keeps until it is empty.
 	byteCount, rowsBytes int
-	// isOutdated says that the load began while a table was outdated. Its reads then have the watch's own floor, and
+	// lastValid is set if the load began while a table was outdated. Its reads then have the watch's own floor, and
 	// earliest is the answer whose validity ends first (see passOutdatedState).
-	isOutdated bool
-	earliest   lookup.Answer
+	lastValid tablestatus.Interval
+	earliest  lookup.Answer
 }
+
+func (l *watchLoad) isOutdated() bool { return l.lastValid.IsSet() }
 
 func (l *watchLoad) isComplete() bool { return len(l.rows)+len(l.prefixes) == 0 }
 
@@ -64,14 +67,13 @@ func (l *watchLoad) setRows(rows []watchTarget, kind readKind) {
 }
 
 // beginLoad subscribes to every feed.
-func (w *rowWatch) beginLoad(isOutdated bool) {
+func (w *rowWatch) beginLoad(lastValid tablestatus.Interval) {
 	p := w.plan
-	w.queue = &fanout.Queue{Budget: &w.cache.watches.queueBudget, Signals: w.signals}
-	w.queue.Tables, w.queue.Views = p.listDependencies()
-	w.load = watchLoad{floors: map[*dataset]freshness.CommitIndex{}, rows: p.keys, prefixes: p.prefixes, isOutdated: isOutdated}
+	w.queue = w.newQueue()
+	w.load = watchLoad{floors: map[*dataset]freshness.CommitIndex{}, rows: p.keys, prefixes: p.prefixes, lastValid: lastValid}
 	for _, feed := range p.feeds {
 		floor := w.minAsOf
-		if position := feed.Subscribe(w.queue, feed.selectors); !isOutdated {
+		if position := feed.Subscribe(w.queue, feed.selectors); !lastValid.IsSet() {
 			floor = max(floor, position)
 		}
 		w.load.floors[feed.dataset] = max(w.load.floors[feed.dataset], floor)
@@ -79,15 +81,25 @@ func (w *rowWatch) beginLoad(isOutdated bool) {
 	w.needsReset = w.hasSentRows
 }
 
+func (w *rowWatch) newQueue() *fanout.Queue {
+	queue := &fanout.Queue{Budget: &w.cache.watches.queueBudget, Signals: w.signals}
+	queue.Tables, queue.Views = w.plan.listDependencies()
+	return queue
+}
+
+func (w *rowWatch) closeQueue() {
+	for _, feed := range w.plan.feeds {
+		feed.Unsubscribe(w.queue, feed.selectors)
+	}
+	w.queue.Close()
+}
+
 // discardState makes the watch load its rows again.
 func (w *rowWatch) discardState() {
 	if w.queue == nil {
 		return
 	}
-	for _, feed := range w.plan.feeds {
-		feed.Unsubscribe(w.queue, feed.selectors)
-	}
-	w.queue.Close()
+	w.closeQueue()
 	w.queue, w.rows, w.load, w.status = nil, nil, watchLoad{}, freshness.StatusRefused
 	w.endLargeLoad()
 	if w.addedBytes = 0; len(w.update.Steps) == 0 {
@@ -202,7 +214,7 @@ func (w *rowWatch) readPage(ctx context.Context) *lookup.Answer {
 // recordValidity takes each answer of a load.
 func (w *rowWatch) recordValidity(answer *lookup.Answer) {
 	w.minAsOf = max(w.minAsOf, answer.ValidFrom)
-	if l := &w.load; l.isOutdated && (l.earliest.State != lookup.StateAnswered || answer.ValidThrough < l.earliest.ValidThrough) {
+	if l := &w.load; l.isOutdated() && (l.earliest.State != lookup.StateAnswered || answer.ValidThrough < l.earliest.ValidThrough) {
 		l.earliest = lookup.Answer{State: lookup.StateAnswered, AsOf: answer.AsOf, ValidThrough: answer.ValidThrough, Moment: answer.Moment}
 	}
 }

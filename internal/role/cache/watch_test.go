@@ -287,3 +287,23 @@ func TestWatchOfOutdatedTableAgesAsItsKeysDo(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedOutdatedStatusReloadsNoWatch(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		valid := c.model.commitWrite("_table:price", "", "_table:stock", "", "_table:order", "", "stock:a", "1")
+		time.Sleep(settleDelay)
+		w := c.openWatch("stock:a")
+		w.readThrough(valid)
+		outdated := tablestatus.Status{Cause: "DDL", LastValid: tablestatus.Interval{From: valid, Through: valid}}
+		for repeatCount := range 4 {
+			c.model.commitWrite("_table:stock", string(outdated.Encode()))
+			time.Sleep(settleDelay)
+			update, err := w.ReadUpdate(t.Context(), time.Second)
+			require.NoError(t, err)
+			require.Equal(t, repeatCount == 0, update.IsReset, "repeat_count=%d", repeatCount)
+			require.Equal(t, lookup.StateAnswered, update.GetLastWatermark().State)
+		}
+		w.readThrough(c.model.commitWrite("_table:stock", "", "stock:a", "2"))
+		require.True(t, w.isFresh())
+	})
+}
