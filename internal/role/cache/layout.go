@@ -80,8 +80,12 @@ func (l *layout) findTableRoute(batch *lookup.Batch, item *lookup.Item) *tableRo
 	}
 	if err == nil {
 		if view := l.config.FindTable([]byte(batch.InputsOf)); view != nil {
-			if inputs := l.tables[view.Index].inputs; inputs != nil && inputs.hasKey(item.Key) {
-				return inputs
+			route := &l.tables[view.Index]
+			if route.inputs != nil && route.inputs.hasKey(item.Key) {
+				return route.inputs
+			} else if route.View != nil && route.applyViewRefusal(item) {
+				// A refused view has no inputs, and the sender can have other settings.
+				return nil
 			}
 		}
 		err = fmt.Errorf("%w: table=%s is no input of view=%.80q", config.ErrInvalidKey, table.Name, batch.InputsOf)

@@ -2,12 +2,14 @@ package cache
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
@@ -68,6 +70,19 @@ func TestInputsOfNamesOnlyInputs(t *testing.T) {
 		for _, actual := range c.readBatch(0, batch) {
 			require.Equal(t, lookup.StateInvalid, actual.State)
 		}
+	})
+}
+
+func TestInputsOfRefusedViewAreRefused(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		current := c.caches[0].layout.Load()
+		refusing := &layout{config: current.config, tables: slices.Clone(current.tables), datasets: current.datasets}
+		route := &refusing.tables[current.config.FindTable([]byte("card")).Index]
+		route.Table, route.inputs = &config.Table{View: &config.View{Refusal: "its column is dropped"}}, nil
+		batch := buildBatch(0, "price:a")
+		batch.InputsOf = "card"
+		require.Nil(t, refusing.findTableRoute(batch, &batch.Items[0]))
+		require.Equal(t, lookup.CodeRowFailed, batch.Items[0].Code, batch.Items[0].Reason)
 	})
 }
 
