@@ -28,8 +28,8 @@ type checker struct {
 	usesRevisedSemantics bool
 	// canonicalTextCount counts the conversions of Definition.HasCanonicalText. Any of them changes TypeText too.
 	canonicalTextCount int
-	// comparesBinaryValues is set by compileComparedOperands, and changes TypeText.
-	comparesBinaryValues bool
+	// comparesBinaryValues is set by compileComparedOperands, and ordersNewSymbols by checkOrder. Both change TypeText.
+	comparesBinaryValues, ordersNewSymbols bool
 	// joinsWrittenKeys is set while a join of keys that have the spelling of their writers is compiled.
 	joinsWrittenKeys bool
 }
@@ -69,6 +69,9 @@ func (c *checker) formatTypeText() string {
 	}
 	if c.canonicalTextCount > 0 {
 		text = append(text, "canonical text"...)
+	}
+	if c.ordersNewSymbols {
+		text = append(text, "new symbols"...)
 	}
 	if c.comparesBinaryValues {
 		text = append(text, "binary floats"...)

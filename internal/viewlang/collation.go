@@ -7,9 +7,12 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/collate"
 	"golang.org/x/text/language"
+	"golang.org/x/text/unicode/rangetable"
 )
 
 // collationStepFactor is the cost of a sort key, relative to that of a visit of its text.
@@ -24,6 +27,8 @@ type collation struct {
 	collators *sync.Pool
 	rules     collationRules
 	name      string
+	// ordersNewSymbols applies prefixNewSymbols. Compile sets it under Definition.HasCanonicalText.
+	ordersNewSymbols bool
 }
 
 type collator struct {
@@ -59,6 +64,9 @@ func (c *collation) appendSortKey(buffer []byte, text string) []byte {
 			// collate omits the digit count of zero, and so orders a0c after a1b. A leading 1 preserves the numeric order.
 			collatedText = digitSequence.ReplaceAllString(text, "1$1")
 		}
+		if c.ordersNewSymbols {
+			collatedText = prefixNewSymbols(collatedText)
+		}
 		key := pooled.KeyFromString(&pooled.buffer, collatedText)
 		pooled.adjustedKey = c.rules.appendAdjustedKey(pooled.adjustedKey[:0], key, text)
 		buffer = appendTerminated(buffer, aliasString(pooled.adjustedKey))
@@ -66,6 +74,35 @@ func (c *collation) appendSortKey(buffer []byte, text string) []byte {
 		c.collators.Put(pooled)
 	}
 	return appendTerminated(buffer, text)
+}
+
+// collatedCharacters are those that have weights in the package collate, which orders any other after all letters.
+var collatedCharacters = rangetable.Assigned("6.2.0")
+
+// prefixNewSymbols puts the nearest lower one of collatedCharacters before each later emoji and currency sign. ICU
+// orders most of those by their code points.
+func prefixNewSymbols(text string) string {
+	var prefixed []byte
+	start := 0
+	for index, character := range text {
+		isSymbol := character >= 0x20a0 && character <= 0x20cf || character >= 0x1f300 && character <= 0x1faff
+		if !isSymbol || unicode.Is(collatedCharacters, character) {
+			continue
+		}
+		prefix := character
+		if character >= 0x1f900 {
+			// In ICU, the supplemental pictographs follow the block of the first ones.
+			prefix = 0x1f5ff
+		}
+		for !unicode.Is(collatedCharacters, prefix) {
+			prefix--
+		}
+		prefixed, start = utf8.AppendRune(append(prefixed, text[start:index]...), prefix), index
+	}
+	if prefixed == nil {
+		return text
+	}
+	return string(prefixed) + text[start:]
 }
 
 func appendTerminated(buffer []byte, text string) []byte {

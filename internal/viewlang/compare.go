@@ -227,6 +227,9 @@ func (c *checker) checkOrder(t *valueType, order *collation) error {
 	if t.collation != "" && order == nil {
 		return fmt.Errorf("the text has the collation %q, %w", t.collation, errNeedsCollation)
 	}
+	if order.isLinguistic() && c.definition.HasCanonicalText && t.kind <= kindText {
+		order.ordersNewSymbols, c.ordersNewSymbols = true, true
+	}
 	return nil
 }
 

@@ -68,6 +68,35 @@ func TestCollationsEqualICU(t *testing.T) {
 	}
 }
 
+func TestNewSymbolsHaveOrderOfICUOnceFinalized(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute(`CREATE TABLE words (id serial PRIMARY KEY, word text); INSERT INTO words (word)
+		SELECT unnest(string_to_array('- + $ € ₺ ₽ ₿ 0 9 a z я あ 中 🍎 😀 🚀 🌯 🥑 🥑a 🥑b 🥑🥕 🥕 a🥑 a$ a₿ a0 ab あ🥑 あ0', ' '))`)
+	d := loadDatabase(t, server, map[string]string{"word": formatMapping("words", "word:<id>")})
+	compileView := func(top string, isFinalized bool) *config.View {
+		views := map[string]string{"v": "from: 'word:<id>', key: 'v:all', select: row.word, top: {limit: 99, order: ascending, " + top + "}"}
+		cfg, err := config.ParseTyped("test.yaml", d.formatConfig([]string{"word"}, views), config.Typing{Tables: d.tables, HasCanonicalText: isFinalized})
+		require.NoError(t, err)
+		return cfg.FindTable([]byte("v")).View
+	}
+	readWords := func(view *config.View) (words []string) {
+		require.NoError(t, json.Unmarshal([]byte(d.buildView(view).readRow("v:all")), &words))
+		return words
+	}
+	for tag := range strings.FieldsSeq("en sv ru zh ja en-u-kn da") {
+		d.queryTexts(fmt.Sprintf(`CREATE COLLATION "test-%s" (provider = icu, locale = '%[1]s')`, tag))
+		expected := pgtest.Query[[]string](server, fmt.Sprintf(`SELECT array_agg(word ORDER BY word COLLATE "test-%s") FROM words`, tag))
+		before, after := compileView("by: row.word, collate: "+tag, false), compileView("by: row.word, collate: "+tag, true)
+		assert.Equal(t, expected, readWords(after), tag)
+		assert.NotEqual(t, expected, readWords(before), "%s keeps the order of older builders", tag)
+		assert.NotEqual(t, before.Fingerprint, after.Fingerprint, tag)
+	}
+	for _, top := range []string{"by: row.word, collate: bytes", "by: row.id, collate: en"} {
+		assert.Equal(t, compileView(top, false).Fingerprint, compileView(top, true).Fingerprint, top)
+	}
+}
+
 func TestUnsupportedCollationIsRefused(t *testing.T) {
 	for tag := range strings.FieldsSeq("lv th fa-AF en-US-u-va-posix en-US-posix en-u-kr-grek en-u-ka-shifted en-u-kc " +
 		"en-u-co-phonebk es-u-co-trad en-u-kn-maybe en-u-ks-level4 en-x-kn de-1996") {
