@@ -130,6 +130,12 @@ func (d *Dataset) FollowsUnseenStatus(answer *lookup.Answer) bool {
 // lookup of an entry, which can be later than the State.
 func (d *Dataset) LoadStatuses() *TableStatuses { return d.statuses.Load() }
 
+// HasStatuses reports whether statuses, which LoadStatuses returned after the State of generation, still are those of
+// d. An entry that was looked up in between then belongs to them. The generation tells two nil values apart.
+func (d *Dataset) HasStatuses(statuses *TableStatuses, generation uint32) bool {
+	return d.statuses.Load() == statuses && d.generation.Load() == generation
+}
+
 // CombineTables returns the status of a row that depends on the base tables with names.
 func (s *TableStatuses) CombineTables(names []string) (combined TableStatus) {
 	if len(names) == 1 {

@@ -84,7 +84,6 @@ func (r *readState) readPage(item *lookup.Item) (isComplete bool) {
 		return state.route.applyViewRefusal(item)
 	}
 	rows := state.route.dataset.rows
-	statuses := rows.LoadStatuses()
 	if state.refuseIfUnavailable(item) {
 		return true
 	}
@@ -92,9 +91,9 @@ func (r *readState) readPage(item *lookup.Item) (isComplete bool) {
 	validFrom, isResident := rows.CopyPage(loaded, item.Key, &r.batch.Range, &r.page)
 	if isResident {
 		page := r.page.GetPage()
-		state.answerItem(item, &entrytable.Entry{Value: page, ValidFrom: validFrom, Found: true}, 0)
+		isAnswered := state.answerWithoutLock(item, &entrytable.Entry{Value: page, ValidFrom: validFrom, Found: true})
 		// Rows that a status resolves, and failed ones, are left to buildPage.
-		if state.status.NeedsRow || rows.LoadStatuses() != statuses || state.route.holdsJSON && r.page.HasFailedRow {
+		if !isAnswered || state.status.NeedsRow || state.route.holdsJSON && r.page.HasFailedRow {
 			item.Answer = lookup.Answer{}
 			return false
 		}

@@ -145,8 +145,9 @@ func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
 		if item.State == lookup.StateRefused {
 			continue
 		}
-		if isResident {
-			state.answerItem(item, &entry, entry.AsOf)
+		if isResident && !state.answerWithoutLock(item, &entry) {
+			isComplete = false
+			continue
 		}
 		if item.State == lookup.StateRefused || !isResident && state.refuseIfUnavailable(item) {
 			continue

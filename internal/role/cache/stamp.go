@@ -43,6 +43,8 @@ type tableState struct {
 	status   rowcache.TableStatus
 	// statusCode is that of a refusal for status.Reason.
 	statusCode lookup.Code
+	// initialStatuses were loaded before any entry was looked up.
+	initialStatuses *rowcache.TableStatuses
 }
 
 // loadProgress returns the progress from which the ages of answers may derive.
@@ -53,6 +55,7 @@ func (d *dataset) loadProgress() *freshness.Progress {
 func (s *tableState) load(current *layout, route *tableRoute, batch *lookup.Batch, now clock.Time) {
 	state := route.dataset.rows.LoadState()
 	*s = tableState{route: route, now: now, limits: route.Path.Limits.TightenBudget(batch.Budget)}
+	s.initialStatuses = route.dataset.rows.LoadStatuses()
 	s.isRange, s.forbidsEscalation = batch.Range.IsSet(), batch.ForbidsEscalation
 	route.dataset.requestPace(s.limits.Budget, now)
 	s.progress, s.generation = route.dataset.cache.env.FilterProgress(state.Progress), state.Generation
@@ -105,6 +108,17 @@ func (s *tableState) answerItem(item *lookup.Item, entry *entrytable.Entry, know
 	default:
 		s.stampEntry(item, entry, knownIndex)
 	}
+}
+
+// answerWithoutLock is answerItem for an entry that was looked up without the store's lock. It leaves item pending and
+// returns false if the statuses have changed since load: a later status can resolve entry to a replaced value, and a
+// new generation has none.
+func (s *tableState) answerWithoutLock(item *lookup.Item, entry *entrytable.Entry) bool {
+	if s.answerItem(item, entry, entry.AsOf); s.route.dataset.rows.HasStatuses(s.initialStatuses, s.generation) {
+		return true
+	}
+	item.Answer = lookup.Answer{}
+	return false
 }
 
 func (s *tableState) stampEntry(item *lookup.Item, entry *entrytable.Entry, knownIndex freshness.CommitIndex) {

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/tablestatus"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
 const withPostgres = `postgres: {tables: [{from: t, key: "order:id"}, {from: t, key: "price:id"}, {from: t, key: "stock:id"}, {from: t, key: "strict:id"}]}` + "\n"
@@ -231,5 +233,50 @@ func TestPinnedReadOfOutdatedTableReturnsNoReplacedValue(t *testing.T) {
 		batch.IsPinned = true
 		lookup.Read(t.Context(), c.caches[0], batch)
 		require.NotEqual(t, "1", string(batch.Items[0].Value))
+	})
+}
+
+// startResidentRead returns a lock-free read of key that has loaded the state of its table.
+func (c *testCluster) startResidentRead(key string) *readState {
+	r := &readState{layout: c.caches[0].layout.Load(), batch: buildBatch(0, key), now: c.caches[0].env.Clock.Now()}
+	require.NotNil(c.T, r.findTableState(&r.batch.Items[0]))
+	return r
+}
+
+func TestHitIsNotResolvedWithStatusFromAfterItsLookup(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		c.model.commitWrite("_table:price", "", "price:a", "1")
+		time.Sleep(settleDelay)
+		c.requireFresh(0, "price:a", 0)
+		staged := tablestatus.StagedRow{Previous: tablestatus.Row{Value: []byte("1"), IsFound: true, Version: 1}}
+		staged.Next = []byte("2")
+		status := tablestatus.Status{SwitchIndex: c.model.commitWrite("price:a", string(staged.AppendTo(nil))) + 1}
+		valid := c.model.commitWrite("_table:price", string(status.Encode()))
+		time.Sleep(settleDelay)
+		r := c.startResidentRead("price:a")
+		item, d := &r.batch.Items[0], r.layout.getBaseDataset()
+		var entry entrytable.Entry
+		require.True(t, d.store.Table.Get(entrytable.ComputeHash(item.Key), item.Key, &entry, bytes.Clone))
+		// The cleanup of the staged row follows further DDL.
+		status = tablestatus.Status{Cause: "DDL", LastValid: tablestatus.Interval{From: valid, Through: valid}}
+		c.model.commitWrite("_table:price", string(status.Encode()), "price:a", "2")
+		time.Sleep(settleDelay)
+		require.False(t, r.tables[0].answerWithoutLock(item, &entry), "value=%s as_of=%d", item.Value, item.AsOf)
+		require.Equal(t, lookup.StatePending, item.State)
+	})
+}
+
+func TestHitIsNotAnsweredAfterNewGenerationDropsItsStatus(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		c.model.commitWrite("_table:price", "", "price:a", "1")
+		time.Sleep(settleDelay)
+		c.requireFresh(0, "price:a", 0)
+		position := c.model.commitWrite("_table:price", "it is being loaded", "price:a", "half converted")
+		time.Sleep(settleDelay)
+		r := c.startResidentRead("price:a")
+		item := &r.batch.Items[0]
+		r.layout.getBaseDataset().rows.StartGeneration(position)
+		require.False(t, r.readItems(r.batch.Items), "value=%s", item.Value)
+		require.Equal(t, lookup.StatePending, item.State)
 	})
 }
