@@ -6,7 +6,8 @@
   An answer of an outdated PostgreSQL table keeps the replica's age. A field of the response names those answers. 681ca51c does not send it, so before cluster version 5 every PostgreSQL table keeps that age.
 - **What failed:** the first fix had refused every unverified age, also that of an outdated PostgreSQL table, and was reverted. Requiring a verified age in `mayUseMoment` changed no result, because these fills do not pass it.
   On PostgreSQL, this fix failed `TestOutdatedTableAgesWithItsViews` in 1 of 3 runs: a key of the outdated table was not degraded within a minute. A restarted cache has only the replica's age for such a table, so PostgreSQL was first exempt as a whole.
-  By a reading of `observeOutdatedTable`, a cache that knows the table's status refuses a fill without an age, and one that does not know it escalates. That would explain why only some runs failed; it was not traced.
+  The failure needs a restarted cache that has learned the table's status: `observeOutdatedTable` then ends the escalation, and the fill is refused with `age=unknown`. Without the status, the read escalates.
+  With the field ignored, the test failed in 1 of 9 runs, and in 4 of 4 under more load. With the field, it passed in 18 of 18, of which 12 had that load.
 - **Test:** `TestFillFromBeforeEveryWatermarkHasNoAge`, for a key and a page on both sources. `TestRestartedCacheLabelsOutdatedTableWithReplicaAge` fails in the model if the field is ignored.
 - **Cost:** 150 misses on a degrade path, in the tests' model of a cache whose replicas lag by 20 s:
 
