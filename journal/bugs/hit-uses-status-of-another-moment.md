@@ -8,4 +8,4 @@
 - **Fix:** `answerWithoutLock` compares the statuses and the generation with those from before the lookup. If they differ, the key takes the path with the lock. Pages had compared the statuses only, and now share this check.
 - **Other readers,** by reading: fills, escalations, patched pages and partition copies take the rows and the status under one lock. Watches read staged rows again through those paths. Replicas read the status with the keys, and snapshots compare its version before and after.
 - **Tests:** `TestHitIsNotResolvedWithStatusFromAfterItsLookup` and `TestHitIsNotAnsweredAfterNewGenerationDropsItsStatus` stop a read between its steps. Without the check they get the replaced and the half-converted value.
-- **Cost:** a call and two atomic loads for each hit.
+- **Cost:** a call and two atomic loads for each hit. `BenchmarkHit` with `hot_share=0.5` on one core of a busy machine, medians of 8 alternating runs: 488 to 507 ns for one key, and 99 to 93 ns per key in batches of 32. Runs differ by up to 44%, so this shows no change.
