@@ -61,6 +61,12 @@ func (s *Session) readReplicas(keys []string, results []Result, option ReadOptio
 	if len(items) > 1 && !lookup.AlignSnapshots(items) {
 		return false
 	}
+	// A read that goes to the caches must not carry the as-of of expired rows, which the source may have lost.
+	for i, now := 0, c.clock.Now(); i < len(items); i++ {
+		if !mayUseReplica(items[i].Classify(now, 0)) {
+			return false
+		}
+	}
 	// The floors rise first, so that the age check is the last step.
 	for i, run := range runs {
 		s.floors.RaiseFloor(run.table.Path, items[i].AsOf)
