@@ -82,8 +82,13 @@ func requireAcceptedToken(access security.Access, latest *atomic.Pointer[setting
 		}
 		ctx := security.WithAccess(request.Context(), security.Access{TLSConfig: access.TLSConfig, Token: token})
 		_, failures := node.FetchStatuses(ctx, addresses)
+		isRejected := false
+		for i, err := range failures {
+			isRejected = isRejected || isUnauthorizedReply(err) &&
+				!predatesToken(security.WithAccess(request.Context(), access), addresses[i], token, latest.Load().CredentialsVersion)
+		}
 		switch {
-		case slices.ContainsFunc(failures, isUnauthorizedReply):
+		case isRejected:
 			response.Header()["Www-Authenticate"] = security.HTTPChallenges
 			http.Error(response, "a node rejects the token", http.StatusUnauthorized)
 		case !slices.Contains(failures, nil):
@@ -92,6 +97,13 @@ func requireAcceptedToken(access security.Access, latest *atomic.Pointer[setting
 			next.ServeHTTP(response, request)
 		}
 	})
+}
+
+// predatesToken reports whether the node at address lacks token because its credentials precede credentialsVersion.
+func predatesToken(ctx context.Context, address, token string, credentialsVersion uint64) bool {
+	document, err := node.FetchSettings(ctx, address)
+	return err == nil && document.CredentialsVersion < credentialsVersion &&
+		!slices.ContainsFunc(document.Credentials, func(credential security.Credential) bool { return credential.MatchesToken(token) })
 }
 
 func isUnauthorizedReply(err error) bool {

@@ -52,6 +52,9 @@ func hashToken(token string) string {
 	return hex.EncodeToString(hash[:])
 }
 
+// MatchesToken reports whether token is that of c.
+func (c *Credential) MatchesToken(token string) bool { return c.TokenHash == hashToken(token) }
+
 func (c *Credential) isEqual(other *Credential) bool {
 	return c.Name == other.Name && c.TokenHash == other.TokenHash && c.IsAdmin == other.IsAdmin &&
 		slices.Equal(c.Read, other.Read) && slices.Equal(c.Write, other.Write)
