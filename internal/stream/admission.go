@@ -16,9 +16,14 @@ func (f *Follower) publishProgress(position freshness.CommitIndex, received fres
 	if received.Moment.IsUnverified() {
 		now := f.host.Clock.Now()
 		isVerifiedOneDue := received.Moment.ComputeAge(now) < minUnverifiedAge
-		saved := f.confirmSavedWatermark(received)
+		saved := f.confirmSavedWatermark(f.host.SavedWatermarks.Load(f.Request.Dataset), received)
 		if !isVerifiedOneDue || saved.Moment.ComputeAge(now) < minUnverifiedAge {
 			f.advanceTracker(position, saved)
+		}
+		if !isVerifiedOneDue && saved.Moment.IsVerified() {
+			// saved takes effect at its index. Until a lagging upstream reaches that, an earlier one dates the state.
+			sample := f.host.SavedWatermarks.findSample(f.Request.Dataset, max(position, received.Index))
+			f.advanceTracker(position, f.confirmSavedWatermark(sample, received))
 		}
 		if received.Moment = f.limitByWallTime(received); isVerifiedOneDue {
 			received = freshness.Watermark{}
@@ -39,9 +44,8 @@ func (f *Follower) advanceTracker(position freshness.CommitIndex, watermark fres
 }
 
 // confirmSavedWatermark returns a verified watermark for a Tracker that has none, as after a restart, or zero. It
-// states no more than either the saved one or unverified does, so a wrong file alone never lowers an age.
-func (f *Follower) confirmSavedWatermark(unverified freshness.Watermark) freshness.Watermark {
-	saved := f.host.SavedWatermarks.Load(f.Request.Dataset)
+// states no more than either saved or unverified does, so a wrong file alone never lowers an age.
+func (f *Follower) confirmSavedWatermark(saved, unverified freshness.Watermark) freshness.Watermark {
 	if f.Tracker.Load().Newest.Moment.IsVerified() || !saved.Moment.IsVerified() || f.host.Validity.isVoid(&saved) {
 		return freshness.Watermark{}
 	}

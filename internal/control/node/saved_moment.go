@@ -5,14 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"io"
-	"maps"
+	"reflect"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/store/memoryfile"
+	"github.com/betterfield/freshpath/internal/stream"
 )
 
 const (
@@ -34,11 +34,9 @@ func (n *node) loadMoments() {
 		return
 	}
 	defer func() { _ = file.Close() }()
-	var saved map[string]freshness.Watermark
+	var saved map[string]stream.SavedHistory
 	if content, err := io.ReadAll(file); err == nil && json.Unmarshal(content, &saved) == nil {
-		for dataset, watermark := range saved {
-			n.env.SavedWatermarks.Store(dataset, watermark)
-		}
+		n.env.SavedWatermarks.RestoreAll(saved)
 	}
 }
 
@@ -54,7 +52,7 @@ func (n *node) saveMoments(ctx context.Context) {
 		fileBytes = int(info.Size())
 	}
 	for saved := n.env.SavedWatermarks.LoadAll(); watch.WaitForTick(ctx, n.env.Self.Name, momentSaveInterval); {
-		if newest := n.env.SavedWatermarks.LoadAll(); !maps.Equal(newest, saved) {
+		if newest := n.env.SavedWatermarks.LoadAll(); !reflect.DeepEqual(newest, saved) {
 			content, _ := json.Marshal(newest) // Strings and numbers cannot fail.
 			// Spaces replace the end of a longer content.
 			fileBytes = max(fileBytes, len(content))

@@ -87,3 +87,46 @@ cache: {max_memory: 1MiB}`)}), "head", "cache")
 		})
 	}
 }
+
+// The head is below the index of the cache's newest watermark. With a drift, its clock also loses half of the outage.
+func TestRestartedCacheHasAVerifiedAgeBehindALaggingUpstream(t *testing.T) {
+	for _, driftPPM := range []float64{0, -500_000} {
+		synctest.Test(t, func(t *testing.T) {
+			c, hostClock := newTestCluster(t), clock.NewRuntime()
+			startCache := func() {
+				options := c.newOptions("cache")
+				options.Clock = hostClock
+				c.startNode("cache", options)
+			}
+			c.startNodesWithFaults("source", "head")
+			startCache()
+			c.waitForVersions(firstVersions, "source", "head", "cache")
+			c.waitForVersions(c.applyChange(settings.Change{ConfigText: new(`paths:
+  prices: {tables: [price], budget: 1s, policy: refuse}
+  stock_levels: {tables: [stock], budget: 10m, policy: degrade, max_stale: 1h}
+cache: {max_memory: 1MiB}`)}), "head", "cache")
+			time.Sleep(5 * time.Second)
+			c.Faults.Store(c.Faults.Load().WithLag([]string{"head"}, 5*time.Minute))
+			laggingSince, session := time.Now(), c.dialSession("cache")
+			for range 15 {
+				c.writePrice(session)
+				time.Sleep(time.Second)
+			}
+			c.stopNodes("source", "cache")
+			c.SkewClocks([]string{"head"}, fault.ClockSkew{DriftPPM: driftPPM})
+			time.Sleep(20 * time.Second)
+			c.SkewClocks([]string{"head"}, fault.ClockSkew{})
+			for range 2 {
+				startCache()
+				time.Sleep(5 * time.Second)
+				results, err := c.dialSession("cache").GetMany(t.Context(), []string{"stock:a"})
+				require.NoError(t, err)
+				require.NoError(t, results[0].Err)
+				require.False(t, results[0].Degraded)
+				require.GreaterOrEqual(t, results[0].Age, time.Since(laggingSince))
+				require.Less(t, results[0].Age, time.Since(laggingSince)+20*time.Second)
+				c.stopNodes("cache")
+			}
+		})
+	}
+}
