@@ -64,13 +64,20 @@ func (t *tableRead) escalateKeys() {
 		}
 		entry, isCovered := d.coverAnswer(task.hash, &batch.Items[i])
 		task.acceptAnswer(answer, &entry, isCovered)
-		if isCovered && (entry.ValidFrom <= d.rows.GetPosition() || t.isEscalatedByAll(task.item.Key)) {
+		if isCovered && !t.mayFollowUnseenEpoch(entry.AsOf) && (entry.ValidFrom <= d.rows.GetPosition() || t.isEscalatedByAll(task.item.Key)) {
 			d.storeEntry(task.hash, task.item.Key, entry)
 		}
 	}
 	d.store.Unlock()
 	t.hasEscalated = true
 	t.resumeRead()
+}
+
+// mayFollowUnseenEpoch reports whether index can be of an epoch that both the stream and the settings lack. Its entry
+// would meet lost floors, because the source has judged only those of t. The caller holds the store's lock.
+func (t *tableRead) mayFollowUnseenEpoch(index freshness.CommitIndex) bool {
+	cfg := t.parent.layout.config
+	return cfg.Postgres == nil && index >= max(t.route.dataset.rows.GetPosition(), cfg.Restore.EpochGaps.GetLimit())+freshness.MinEpochJump
 }
 
 // isEscalatedByAll reports whether every read of key is about to need the source. Otherwise a version above the
