@@ -115,6 +115,11 @@ func (s *snapshotServer) ServeHTTP(response http.ResponseWriter, request *http.R
 	defer func() { _ = snapshot.Close() }()
 	header := Header{ClusterID: s.env.Endpoint.GetClusterID(), AsOf: snapshot.GetIndex(), CreatedAt: s.env.Clock.ReadWallTime().UTC(), ConfigText: cfg.Text}
 	header.Typing, header.Gaps = &cfg.Typing, cfg.Restore.ListGaps()
+	epochs := serving.NewEpochs(cfg, dataset.GetTracker().GetLineage(), &s.env.Endpoint.ClusterVersion)
+	if start := epochs.GetUnlistedStart(); start != 0 && start <= header.AsOf {
+		// The settings row does not say yet which commits the epoch has kept, so any earlier one may be lost.
+		header.Gaps = append(header.Gaps, config.IndexGap{Before: start})
+	}
 	header.RevokedHashes = s.env.Guard.ListRevokedInitialHashes()
 	if moment := progress.Newest.Moment; moment.IsVerified() {
 		header.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(moment.ComputeAge(s.env.Clock.Now())))
