@@ -155,8 +155,10 @@ func (s *Store) adopt(offered *revision, isAuthoritative bool) error {
 		offered.getDigest() != previous.getDigest() {
 		next = new(*offered.Document)
 	}
-	// Any peer can supply the gaps of a later epoch, because every upstream can be down. A member has them from its rows.
-	if gaps := offered.Restore.EpochGaps; s.env.Self.Role != topology.RoleSource && gaps.GetLimit() > next.Restore.EpochGaps.GetLimit() {
+	// Any peer can supply the gaps of a later epoch, because every upstream can be down. A member has them from its rows,
+	// and mergeNewer omits them if only another part than the configuration is newer.
+	takesGaps := isAuthoritative || s.env.Self.Role != topology.RoleSource
+	if gaps := offered.Restore.EpochGaps; takesGaps && gaps.GetLimit() > next.Restore.EpochGaps.GetLimit() {
 		next = new(*next)
 		next.Restore.EpochGaps = gaps
 	}

@@ -51,6 +51,15 @@ func TestStoreKeepsNewerParts(t *testing.T) {
 	requireState(Versions{Config: 5, Topology: 5}, 5)
 }
 
+func TestMemberAdoptsEpochGapsBesideANewerTopology(t *testing.T) {
+	store := NewStore(testenv.New(t, simnet.New(), newDocument().Topology, "source-0", config.Default()), nil)
+	require.NoError(t, store.Adopt(newVersionedDocument(1, 1, "")))
+	row := newVersionedDocument(1, 2, "")
+	row.Restore.EpochGaps = config.IndexGaps{{After: 5, Before: 1 << 40}}
+	require.NoError(t, store.adopt(newRevision(row), true))
+	require.Equal(t, row.Restore.EpochGaps, store.GetDocument().Restore.EpochGaps)
+}
+
 // A restored database has lost the revocation, and the next change of credentials has a higher or an equal version.
 func TestRevokedTokenDoesNotReturnWithALaterList(t *testing.T) {
 	admin, leaked, added := security.Credential{Name: "admin", TokenHash: "a"}, security.Credential{Name: "leaked", TokenHash: "b"}, security.Credential{Name: "added", TokenHash: "c"}
