@@ -130,7 +130,8 @@ func (r *repeater) collectKeys(jobs []*job, floors service.PathFloors, now clock
 func (r *repeater) collectCommand(j *job, commandIndex int, floors *service.PathFloors, now clock.Time) {
 	c := &j.commands[commandIndex]
 	getFloor := func(i int) freshness.CommitIndex {
-		if c.kind.isSessionRead() {
+		// A refused item can have a lost floor, which the connection's would hide.
+		if c.kind.isSessionRead() && j.Batch.Items[i].State != lookup.StateRefused {
 			return max(j.Batch.Items[i].Floor, floors.GetFloor(j.Routes[i].Path))
 		}
 		return j.Batch.Items[i].Floor

@@ -69,9 +69,10 @@ type Item struct {
 	Answer
 }
 
-// RaiseFloor makes Floor at least floor, for a reason of the node's own.
+// RaiseFloor makes Floor at least floor, for a reason of the node's own. A refused item keeps its Floor, which may be
+// a lost one, for any repeat.
 func (i *Item) RaiseFloor(floor freshness.CommitIndex) {
-	if floor > i.Floor {
+	if floor > i.Floor && i.State != StateRefused {
 		i.Floor, i.isFloorRaised = floor, true
 	}
 }
