@@ -73,8 +73,6 @@ type Connector struct {
 	warnings atomic.Pointer[catalog.ServerWarnings]
 	// loadDelayCauses describes, by load ID, what keeps this connector's load of a table from ending.
 	loadDelayCauses sync.Map
-	// lockTableOverflows holds a lockTableOverflow by table name. It outlasts a session, which a full lock table can end.
-	lockTableOverflows sync.Map
 	// invalidation is a reason for a new snapshot that the next session must record in the database.
 	invalidation *invalidation
 	// missingWALAt is where the last stream ended for which the server lacked a WAL segment.

@@ -184,7 +184,7 @@ func (l *loader) run(ctx context.Context) (err error) {
 		}
 		return err
 	}
-	if err := l.loadWithinLockTable(ctx); err != nil {
+	if err := l.loadTable(ctx); err != nil {
 		return err
 	}
 	// The rows count only if an inspection after the last read shows the same table. The record of one that does not

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"strconv"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // A statement on a partitioned table locks every partition and each of their indexes. If the server's lock table is
@@ -19,9 +17,6 @@ import (
 const lockCountSQL = `SELECT cardinality(ids) + (SELECT count(*) FROM pg_index WHERE indrelid IN (SELECT unnest(ids))), per_transaction,
 	per_transaction * (current_setting('max_connections')::bigint + current_setting('max_prepared_transactions')::bigint)
 	FROM CAST('{%s}' AS oid[]) AS ids, CAST(current_setting('max_locks_per_transaction') AS bigint) AS per_transaction`
-
-// maxOverflowCount is the number of attempts to load a table that may fill an otherwise idle lock table.
-const maxOverflowCount = 2
 
 // lockShareClass is the first key of the advisory locks, and arbitrary.
 const lockShareClass = 0x66726573
@@ -80,54 +75,6 @@ func (r *tableReader) acquireLockShare(ctx context.Context) error {
 	err := r.conn.Exec(ctx, sql).Close()
 	if hasErrorCode(err, codeLockNotAvailable) {
 		r.lockShare.needsAdvisoryLocks = false
-	}
-	return err
-}
-
-// lockTableOverflow counts the attempts that have failed with lockCount or more locks, although others held few.
-// It is valid for one run of the server, since a change of max_locks_per_transaction needs a restart.
-type lockTableOverflow struct {
-	failureCount, lockCount int
-	serverStart             int64
-}
-
-// loadWithinLockTable refuses a table that has proved too large for the lock table, until it needs fewer locks.
-// No setting predicts that, because the lock table grows into the server's unused shared memory.
-func (l *loader) loadWithinLockTable(ctx context.Context) error {
-	if l.table.Shape == nil {
-		return l.loadTable(ctx)
-	}
-	var lockCount, transactionLimit, capacity int
-	queryLockCount := func() error {
-		sql := fmt.Sprintf(lockCountSQL, formatOIDs(listLeaves(l.table.Shape, nil)))
-		return l.conn.QueryRow(ctx, sql, pgx.QueryExecModeExec).Scan(&lockCount, &transactionLimit, &capacity)
-	}
-	overflow := lockTableOverflow{serverStart: l.serverStart}
-	if stored, isKnown := l.lockTableOverflows.Load(l.table.name); isKnown && stored.(lockTableOverflow).serverStart == l.serverStart {
-		overflow = stored.(lockTableOverflow)
-	}
-	if overflow.failureCount >= maxOverflowCount {
-		if err := queryLockCount(); err != nil {
-			return err
-		} else if lockCount >= overflow.lockCount {
-			return fmt.Errorf("its partitions and their indexes need %d locks, which exceeds the server's lock table; "+
-				"raise max_locks_per_transaction from %d to %d and restart PostgreSQL, or drop partitions or indexes",
-				lockCount, transactionLimit, transactionLimit*(2*lockCount/capacity+1))
-		}
-	}
-	err := l.loadTable(ctx)
-	if err == nil {
-		l.lockTableOverflows.Delete(l.table.name)
-	}
-	if !hasErrorCode(err, codeOutOfMemory) {
-		return err
-	}
-	// pg_locks is read first, while a transaction that has contributed to the failure is most likely to be open.
-	var heldCount int
-	if l.conn.QueryRow(ctx, "SELECT count(*) FROM pg_locks WHERE NOT fastpath").Scan(&heldCount) == nil && queryLockCount() == nil &&
-		lockCount > capacity && heldCount < capacity/10 {
-		overflow.failureCount, overflow.lockCount = overflow.failureCount+1, lockCount
-		l.lockTableOverflows.Store(l.table.name, overflow)
 	}
 	return err
 }

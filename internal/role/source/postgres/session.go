@@ -101,7 +101,6 @@ func (s *session) close() {
 }
 
 func (s *session) run(ctx context.Context) error {
-	defer s.startSendWatchdog(ctx)()
 	err := s.prepareStore(ctx)
 	if err == nil {
 		if err = s.followStream(ctx); isMissingWAL(err) {

@@ -116,7 +116,7 @@ func (r *tableReader) readRows(ctx context.Context, condition catalog.Condition,
 		}
 		r.receivedBytes = 0
 		defer func(startedAt time.Time) { r.queryDuration = time.Since(startedAt) }(time.Now())
-		timeoutSQL := fmt.Sprintf(readMarker+"SET LOCAL statement_timeout = %d; ", r.statementTimeout.Milliseconds())
+		timeoutSQL := fmt.Sprintf("SET LOCAL statement_timeout = %d; ", r.statementTimeout.Milliseconds())
 		results := r.conn.Exec(ctx, timeoutSQL+r.encoding.encodeText(role.FormatQuery(r.shape, condition)))
 		for err == nil && results.NextResult() {
 			if result := results.ResultReader(); len(result.FieldDescriptions()) > len(r.shape.Columns) {
