@@ -114,7 +114,7 @@ func (w *replyWriter) appendValues(
 			}
 		}
 		path.keyCounts[freshness.StatusFresh]++
-		w.floors[id] = max(w.floors[id], getShownIndex(answer))
+		w.floors[id] = max(w.floors[id], getShownIndex(&items[keyCount]))
 		switch {
 		case c.kind > kindMGet:
 		case !answer.Found:

@@ -21,11 +21,12 @@ const (
 
 // getShownIndex returns the lowest index at which the answer is known to be the source's state. A GET
 // does not reveal its as-of, so this is all that later reads must not fall below.
-func getShownIndex(answer *lookup.Answer) freshness.CommitIndex {
-	if answer.Found {
-		return answer.Version
+// The version of a kept row can be in an epoch's gap. Its ValidFrom and its Floor are then at least the epoch's start.
+func getShownIndex(item *lookup.Item) freshness.CommitIndex {
+	if item.Found {
+		return max(item.Version, min(item.ValidFrom, item.Floor))
 	}
-	return answer.AsOf
+	return item.AsOf
 }
 
 // needsRepeat reports whether an item of c must be read again before its reply is made at now.
@@ -152,7 +153,7 @@ func (r *repeater) collectCommand(j *job, commandIndex int, floors *service.Path
 func (j *job) raiseFloors(c *command, floors *service.PathFloors) {
 	for i := int(c.start); i < int(c.end); i++ {
 		path := j.Routes[i].Path
-		if shownIndex := getShownIndex(&j.Batch.Items[i].Answer); shownIndex > floors.GetFloor(path) {
+		if shownIndex := getShownIndex(&j.Batch.Items[i]); shownIndex > floors.GetFloor(path) {
 			floors.RaiseFloor(path, shownIndex)
 		}
 	}

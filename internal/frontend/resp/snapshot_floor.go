@@ -26,7 +26,7 @@ func (j *job) shareShownIndexes(c *command, floors *service.PathFloors) {
 		if showsAsOf {
 			return j.Batch.Items[i].AsOf
 		}
-		return getShownIndex(&j.Batch.Items[i].Answer)
+		return getShownIndex(&j.Batch.Items[i])
 	})
 }
 
