@@ -58,6 +58,8 @@ type fakeCluster struct {
 	// commitDelay is the source's latency, which a clock query does not wait for.
 	commitDelay    time.Duration
 	leaderlessName string
+	// hasEpochs makes the descriptions have an epoch limit.
+	hasEpochs bool
 }
 
 func (c *fakeCluster) update(modify func()) {

@@ -91,10 +91,15 @@ func (s *Session) commitRequest(ctx context.Context, request *commit.Request) (i
 	result, cause := s.client.committer.AdmitAndSendCommit(ctx, request)
 	switch result.Outcome {
 	case commit.OutcomeCommitted:
+		// A restore raises the index without an epoch.
+		if !request.IsRestore() {
+			s.floors.InvalidateIfLost(ctx, result.Index)
+		}
 		s.floors.RaiseFloors(affectedPaths, result.Index)
 		s.floors.CoverMovedTables(routes, result.Index)
 		return uint64(result.Index), true, nil
 	case commit.OutcomeConflict:
+		s.floors.InvalidateIfLost(ctx, result.Index)
 		return 0, true, s.recordConflict(ctx, &result)
 	case commit.OutcomeInvalid:
 		if result.Code == commit.CodeUnauthorized {

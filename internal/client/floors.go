@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
@@ -19,6 +20,12 @@ const (
 	// assignmentPrefix and a lookup.FloorNames.PathsVersion stand for a path too, and say under which assignment
 	// of tables to paths the other floors arose. No path's name starts with either prefix.
 	assignmentPrefix = "#"
+	// minEpochStart is the year 2001 in microseconds since 1970. An epoch starts above its own time in that unit.
+	minEpochStart = 1e15
+	// epochGapTimeout bounds the wait for a description that has the gap of a commit's epoch.
+	epochGapTimeout = 3 * time.Second
+	// After that timeout, a floor this far below the commit counts as lost. A lagging cache causes a timeout too.
+	presumedEpochJump = 1e9
 )
 
 // Floors are those of one session. They are safe for concurrent use.
@@ -112,6 +119,51 @@ func (f *Floors) CoverPathWrite(path string, index uint64) error {
 	f.RaiseFloors(names, floor)
 	f.CoverMovedTables(routes, floor)
 	return nil
+}
+
+// InvalidateIfLost must precede a raise to the index of a commit or a conflict, which would hide a floor that an epoch
+// has lost. It replaces such a floor by one that every cache refuses as invalid. If index may be of an epoch that the
+// routes omit, it first refreshes them.
+func (f *Floors) InvalidateIfLost(ctx context.Context, index freshness.CommitIndex) {
+	if index < minEpochStart || f.Router.routes.Load().epochLimit.Load() == 0 {
+		return
+	}
+	earlierFloors := make([]freshness.CommitIndex, 0, len(f.floorArray))
+	f.mutex.Lock()
+	for _, floor := range f.floors {
+		if !isAssignment(floor.path) && floor.index != 0 && floor.index+freshness.MinEpochJump <= index {
+			earlierFloors = append(earlierFloors, floor.index)
+		}
+	}
+	f.mutex.Unlock()
+	if len(earlierFloors) == 0 {
+		return
+	}
+	for _, gap := range f.Router.loadEpochGaps(ctx, index) {
+		if slices.ContainsFunc(earlierFloors, func(floor freshness.CommitIndex) bool { return gap[0] < floor && floor < gap[1] }) {
+			f.RaiseFloor(lookup.AllPaths, freshness.MaxCommitIndex)
+		}
+	}
+}
+
+// loadEpochGaps returns the gaps of all epochs through index. After a timeout, the last one is presumed.
+func (r *Router) loadEpochGaps(ctx context.Context, index freshness.CommitIndex) [][2]freshness.CommitIndex {
+	ctx, cancel := context.WithTimeout(ctx, epochGapTimeout)
+	defer cancel()
+	for {
+		routes := r.routes.Load()
+		if limit := routes.epochLimit.Load(); limit == 0 || uint64(index) < limit {
+			return routes.epochGaps
+		}
+		if ctx.Err() != nil {
+			presumed := [2]freshness.CommitIndex{0, index - presumedEpochJump}
+			if count := len(routes.epochGaps); count > 0 {
+				presumed[0] = routes.epochGaps[count-1][1]
+			}
+			return append(slices.Clip(routes.epochGaps), presumed)
+		}
+		_ = r.RefreshRoutes(ctx) // It limits its own rate, and a failure must not fail the commit.
+	}
 }
 
 // RaiseFloor raises the floor of path to index.

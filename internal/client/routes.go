@@ -13,6 +13,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
@@ -34,6 +35,7 @@ type RouteTable struct {
 	tables    []discovery.Table
 	// epochLimit is the EpochLimit of tables.
 	epochLimit atomic.Uint64
+	epochGaps  [][2]freshness.CommitIndex
 	floorNames lookup.FloorNames
 	// namesByCode inverts floorNames.Codes.
 	namesByCode map[uint32][]string
@@ -82,6 +84,7 @@ func (r *Router) buildRouteTable(description *discovery.Description) (*RouteTabl
 	table := &RouteTable{
 		tag: description.Tag, configVersion: description.ConfigVersion,
 		topologyVersion: description.TopologyVersion, adoptedAt: r.clock.Now(), tables: description.Tables,
+		epochGaps: description.EpochGaps,
 	}
 	table.setFloorNames(description.FloorNames)
 	for i := range table.tables {

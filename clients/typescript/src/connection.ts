@@ -13,6 +13,10 @@ const minRefreshIntervalMs = 100;
 // FDESCRIBE goes to another cache after describeHedgeMs, and again to the first after describeRepeatMs.
 const describeHedgeMs = 200;
 const describeRepeatMs = 3000;
+// Bounds the wait for a description that has the gap of a commit's epoch.
+const epochGapTimeoutMs = 3000;
+// After that timeout, a floor this far below the commit counts as lost. A lagging cache causes a timeout too.
+const presumedEpochJump = 10n ** 9n;
 const errorClasses = new Map([
   ["ERR", InvalidError],
   ["NOAUTH", UnauthorizedError],
@@ -42,6 +46,10 @@ export interface Description {
   cluster_id: string;
   max_drift: number;
   accepts_with_clock?: boolean;
+  /** At most the start of any epoch that epoch_gaps omits. It is "0" for PostgreSQL, and an earlier release omits it. */
+  epoch_limit?: string;
+  /** The exclusive bounds of the indexes that each epoch has skipped or lost. */
+  epoch_gaps?: [string, string][];
   tables: Record<string, Table>;
   floor_names: { paths_version: number; codes: Record<string, number> };
 }
@@ -242,6 +250,22 @@ export class Connection {
     while ((this.#known?.measureMs() ?? Infinity) > lateReplyMs && performance.now() < deadline) {
       if (!(await this.#awaitRefresh(deadline - performance.now()))) return;
     }
+  }
+
+  /** Returns the gaps of all epochs through index. After a timeout, the last one is presumed. */
+  async loadEpochGaps(index: bigint): Promise<[string, string][]> {
+    const deadline = performance.now() + epochGapTimeoutMs;
+    const mayLackGap = (): boolean => {
+      const limit = BigInt(this.#known?.description.epoch_limit ?? 0);
+      return limit > 0n && limit <= index;
+    };
+    while (mayLackGap() && performance.now() < deadline) {
+      // A failure must not fail the commit.
+      await this.#awaitRefresh(deadline - performance.now()).catch(() => undefined);
+      if (mayLackGap()) await new Promise((resolve) => setTimeout(resolve, minRefreshIntervalMs));
+    }
+    const gaps = this.#known?.description.epoch_gaps ?? [];
+    return mayLackGap() ? [...gaps, [gaps.at(-1)?.[1] ?? "0", String(index - presumedEpochJump)]] : gaps;
   }
 
   async #awaitRefresh(timeoutMs: number, signal?: AbortSignal): Promise<Description | undefined> {

@@ -7,7 +7,7 @@ import type { Connection, Description, Table } from "./connection.js";
 import type { CookieCodec } from "./cookies.js";
 import { ConflictError, ForeignSessionError, InvalidError, StaleError } from "./errors.js";
 import { replyTimeoutMs } from "./event-stream.js";
-import { allPaths, followDescription, pathWritePrefix, raiseFloor, writeFloorPrefix } from "./floors.js";
+import { allPaths, assignmentPrefix, followDescription, pathWritePrefix, raiseFloor, writeFloorPrefix } from "./floors.js";
 import { exportIndex, findHighestIndex, indexLimit, parseIndex, type CommitIndex } from "./indexes.js";
 import { decodePage, type Page } from "./pages.js";
 import {
@@ -16,6 +16,11 @@ import {
 import { encodeToken, type SessionState } from "./token.js";
 import { traceRead } from "./tracing.js";
 import { Watch, type State } from "./watch.js";
+
+// The year 2001 in microseconds since 1970. An epoch starts above its own time in that unit.
+const minEpochStart = 10n ** 15n;
+// The least distance of a new epoch from earlier commit indexes.
+const minEpochJump = 10n ** 6n;
 
 export interface ReadOptions {
   /** Tightens the budget of the keys' paths. */
@@ -280,16 +285,31 @@ export class Session {
           ...Object.entries(sets).flatMap((write) => ["SET", ...write]),
           ...deletes.flatMap((key) => ["DEL", key]),
         ]);
+        await this.#invalidateIfLost(index);
         writtenPaths.forEach((path) => this.#raisePathFloor(path, index, description));
         return exportIndex(index);
       } catch (error) {
         if (error instanceof ConflictError) {
           const index = parseIndex(error.asOf);
+          await this.#invalidateIfLost(index);
           guardedPaths.forEach((path) => this.#raisePathFloor(path, index, description));
         }
         throw error;
       }
     });
+  }
+
+  /** Replaces a floor that an epoch has lost, and that a raise to index would hide, by one that every cache refuses. */
+  async #invalidateIfLost(index: bigint): Promise<void> {
+    if (index < minEpochStart) return;
+    const earlierFloors = [...this.state.floors]
+      .filter(([name, floor]) => !name.startsWith(assignmentPrefix) && floor > 0n && floor + minEpochJump <= index);
+    if (earlierFloors.length === 0) return;
+    for (const [after, before] of await this.connection.loadEpochGaps(index)) {
+      if (earlierFloors.some(([, floor]) => BigInt(after) < floor && floor < BigInt(before))) {
+        raiseFloor(this.state.floors, allPaths, indexLimit - 1n);
+      }
+    }
   }
 
   /** Returns the paths of tables. */

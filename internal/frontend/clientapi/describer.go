@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
 )
@@ -57,6 +58,9 @@ func (d *describer) encodeDescription(settings *environment.Settings, hasRanges 
 
 func buildDescription(configuration *config.Config, placement *topology.Map) discovery.Description {
 	description := discovery.Description{FloorNames: configuration.ListFloorNames()}
+	for _, gap := range configuration.Restore.EpochGaps {
+		description.EpochGaps = append(description.EpochGaps, [2]freshness.CommitIndex{gap.After, gap.Before})
+	}
 	for _, node := range placement.Nodes {
 		if node.Role == topology.RoleCache {
 			node.NodeAddress = ""

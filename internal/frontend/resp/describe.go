@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/version"
 )
@@ -33,9 +34,17 @@ func executeFDescribe(c *connection, _ [][]byte) error {
 		}
 		tables[table.Name] = described
 	}
+	// These indexes are text, because JavaScript rounds a number from 2^53.
+	epochLimit, epochGaps := "0", [][2]string{}
+	if reader, hasEpochs := c.server.service.Reader.(service.EpochReader); hasEpochs {
+		epochLimit = fmt.Sprintf("%d", reader.ComputeEpochLimit(cfg))
+	}
+	for _, gap := range cfg.Restore.EpochGaps {
+		epochGaps = append(epochGaps, [2]string{fmt.Sprintf("%d", gap.After), fmt.Sprintf("%d", gap.Before)})
+	}
 	reply, err := json.Marshal(map[string]any{
 		"cluster_id": c.server.env.Endpoint.GetClusterID(), "max_drift": freshness.MaxDrift, "tables": tables,
-		"floor_names": cfg.ListFloorNames(),
+		"floor_names": cfg.ListFloorNames(), "epoch_limit": epochLimit, "epoch_gaps": epochGaps,
 		// Without these, the packages of cd0fa5f would send commits that never expire, and round large indexes.
 		"accepts_expires": true, "accepts_text_indexes": true,
 		// A client sends WITHCLOCK to every cache, and one of an earlier release rejects it.

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -68,6 +69,8 @@ func TestRaisedFloorIsJudgedByTheGapOfItsEpoch(t *testing.T) {
 			listed := *f.env.Config.Load()
 			listed.Restore.EpochGaps = config.IndexGaps{{After: keptIndex, Before: testEpochStart}}
 			f.env.Config.Store(&listed)
+			require.Contains(t, kept.runCommand("FDESCRIBE"), fmt.Sprintf(`"epoch_gaps":[["%d","%d"]],"epoch_limit":"%d"`,
+				keptIndex, testEpochStart, testEpochStart+freshness.MinEpochJump))
 			require.Equal(t, "1", kept.runCommand("GET price:a"))
 			require.Contains(t, lost.runCommand("GET price:a"), "-STALE invalid_floor")
 		})

@@ -43,6 +43,8 @@ type Description struct {
 	Caches          []topology.Node   `json:"caches"`
 	Tables          []Table           `json:"tables"`
 	FloorNames      lookup.FloorNames `json:"floor_names"`
+	// EpochGaps has the exclusive bounds of the indexes that each epoch below Table.EpochLimit has skipped or lost.
+	EpochGaps [][2]freshness.CommitIndex `json:"epoch_gaps,omitempty"`
 }
 
 // Table is a base table or a view.

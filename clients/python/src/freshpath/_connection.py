@@ -27,6 +27,10 @@ REFRESH_INTERVAL_SECONDS = 2.0
 # Limits the refreshes that keys of unknown tables cause.
 MIN_REFRESH_INTERVAL_SECONDS = 0.1
 DESCRIBE_HEDGE_SECONDS = 0.2
+# Bounds the wait for a description that has the gap of a commit's epoch.
+EPOCH_GAP_TIMEOUT_SECONDS = 3.0
+# After that timeout, a floor this far below the commit counts as lost. A lagging cache causes a timeout too.
+PRESUMED_EPOCH_JUMP = 10**9
 # A change of the configuration waits this long for the replies in transit. A later one needs the current limits.
 LIMITS_LEASE_SECONDS = 5.0
 # A reply this slow can pass that lease before its last check.
@@ -70,6 +74,10 @@ class Description:
     floor_codes: dict[str, int]
     since_request: "Stopwatch"
     accepts_with_clock: bool
+    epoch_limit: int
+    """At most the start of any epoch that epoch_gaps omits. 0 for PostgreSQL, and from an earlier release."""
+    epoch_gaps: list[tuple[int, int]]
+    """The exclusive bounds of the indexes that each epoch has skipped or lost."""
 
     def get_table(self, key: str) -> Table:
         name, separator, _ = key.partition(":")
@@ -340,6 +348,21 @@ class Connection:
         since_request = Stopwatch()
         return self._store_description(self._fetch_description(timeout_seconds), since_request)
 
+    def load_epoch_gaps(self, index: int) -> list[tuple[int, int]]:
+        """Return the gaps of all epochs through index. After a timeout, the last one is presumed."""
+        description, deadline = self.get_last_description(), time.monotonic() + EPOCH_GAP_TIMEOUT_SECONDS
+        while 0 < description.epoch_limit <= index:
+            if (remaining_seconds := deadline - time.monotonic()) <= 0:
+                epoch_start = max((before for _, before in description.epoch_gaps), default=0)
+                return [*description.epoch_gaps, (epoch_start, index - PRESUMED_EPOCH_JUMP)]
+            # A failure must not fail the commit.
+            with contextlib.suppress(*CALL_ERRORS, InvalidError, UnauthorizedError):
+                since_request = Stopwatch()
+                description = self._store_description(self._fetch_description(remaining_seconds), since_request)
+            if 0 < description.epoch_limit <= index:
+                time.sleep(MIN_REFRESH_INTERVAL_SECONDS)
+        return description.epoch_gaps
+
     def _store_description(self, encoded_reply: bytes, since_request: Stopwatch) -> Description:
         reply = json.loads(encoded_reply)
         if not reply["cluster_id"]:
@@ -364,5 +387,7 @@ class Connection:
             reply["floor_names"]["codes"],
             since_request,
             reply.get("accepts_with_clock", False),
+            int(reply.get("epoch_limit", 0)),
+            [(int(after), int(before)) for after, before in reply.get("epoch_gaps", [])],
         )
         return self._description

@@ -12,10 +12,22 @@ from ._commit import Commit
 from ._connection import LIMITS_LEASE_SECONDS, Connection, Description, Stopwatch, Table
 from ._cookies import CookieCodec
 from ._errors import ConflictError, ForeignSessionError, InvalidError, StaleError
-from ._floors import ALL_PATHS, PATH_WRITE_PREFIX, WRITE_FLOOR_PREFIX, follow_description, raise_floor
+from ._floors import (
+    ALL_PATHS,
+    ASSIGNMENT_PREFIX,
+    PATH_WRITE_PREFIX,
+    WRITE_FLOOR_PREFIX,
+    follow_description,
+    raise_floor,
+)
 from ._results import AS_OF_INDEX, Result, add_freezes, apply_current_limits, check_ages, split_reply
 from ._token import encode_token
 from ._watch import Watch
+
+# The year 2001 in microseconds since 1970. An epoch starts above its own time in that unit.
+MIN_EPOCH_START = 10**15
+# The least distance of a new epoch from earlier commit indexes.
+MIN_EPOCH_JUMP = 10**6
 
 
 def check_budget(budget_ms: int) -> None:
@@ -141,12 +153,30 @@ class SessionBase:
             try:
                 index = commit.send_operations(description, operations)
             except ConflictError as conflict:
-                self._raise_floors(guarded_tables, conflict.as_of)
-                self._cover_moved_tables(description, conflict.as_of)
+                self._cover_commit(description, guarded_tables, conflict.as_of)
                 raise
-        self._raise_floors(written_tables, index)
-        self._cover_moved_tables(description, index)
+        self._cover_commit(description, written_tables, index)
         return index
+
+    def _cover_commit(self, description: Description, tables: list[Table], index: int) -> None:
+        try:
+            if index >= MIN_EPOCH_START and description.epoch_limit:
+                self._invalidate_if_lost(index)
+        finally:
+            self._raise_floors(tables, index)
+            self._cover_moved_tables(description, index)
+
+    def _invalidate_if_lost(self, index: int) -> None:
+        """Replace a floor that an epoch has lost, and that index would hide, by one that every cache refuses."""
+        with self._lock:
+            earlier_floors = [
+                floor
+                for name, floor in self._floors.items()
+                if not name.startswith(ASSIGNMENT_PREFIX) and 0 < floor <= index - MIN_EPOCH_JUMP
+            ]
+        gaps = self._connection.load_epoch_gaps(index) if earlier_floors else []
+        if any(after < floor < before for after, before in gaps for floor in earlier_floors):
+            self._raise_floor(ALL_PATHS, 2**63 - 1)
 
     def _cover_moved_tables(self, resolved_with: Description, index: int) -> None:
         """Follow a raise of paths from resolved_with, because another call may have followed a later description."""
