@@ -14,3 +14,4 @@
   The samples cover at least 15 minutes of the cache's past. A cache whose saved watermarks all follow its upstream's position still refuses, like [one that has none](new-cache-refuses-lagging-view.md).
 - **Not tried:** delegating such a read to a sibling with a verified stream.
 - **Tests:** `TestRestartedCacheHasAVerifiedAgeBehindALaggingUpstream`, `TestSavedSamplePrecedesEachLag` and `TestSavedHistoryIsCompatibleWithASingleWatermark`.
+- **What remains:** in an independent test (model-labelled), the cache still refused after a diverging failover of PostgreSQL in 4 of 4 runs, and once each after a freeze and a restart of the replicas. By inference, no watermark then confirms a sample.
