@@ -84,6 +84,14 @@ func TestEpochLimitPrecedesAnUnlistedEpoch(t *testing.T) {
 	})
 }
 
+func TestEpochLimitFollowsAListedEpochAheadOfTheStream(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		described := parseConfig(t, "")
+		described.Restore.EpochGaps = config.IndexGaps{{After: c.model.commitWrite("price:a", "kept"), Before: 1 << 40}}
+		assert.EqualValues(t, 1<<40+freshness.MinEpochJump, c.caches[0].ComputeEpochLimit(described))
+	})
+}
+
 func TestEpochOfAViewRefusesEarlierFloors(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
 		lostIndex, epochStart := c.model.commitWrite("price:a", "lost"), c.model.commitWrite("price:a", "new")

@@ -65,6 +65,7 @@ func (c *Cache) ComputeEpochLimit(cfg *config.Config) freshness.CommitIndex {
 	}
 	// A lineage precedes its rows, so it is read after the position.
 	tracker := c.layout.Load().getBaseDataset().rows.Tracker
-	position := tracker.Load().Position
+	// The settings can list an epoch that the stream has yet to reach.
+	position := max(tracker.Load().Position, cfg.Restore.EpochGaps.GetLimit())
 	return cmp.Or(serving.NewEpochs(cfg, tracker.GetLineage(), &c.env.Endpoint.ClusterVersion).GetUnlistedStart(), position+freshness.MinEpochJump)
 }
