@@ -1,7 +1,8 @@
-# A power loss during a slow dial delays the next one (open)
+# A power loss during a slow dial delayed the next one
 
-- **Found by:** simulation seeds 23193 and 25306, in which a Go client refused reads 5 s after the last fault. No answer was wrong.
-- **Cause:** the dial's first packets were lost, on a cut link or to a machine without power, so its connection took over 1.5 s. That extends the handshake's timeout to four times as long, for networks with long queues.
-  The cache then lost power before it answered, and the client waited on the half-open connection for 6 to 7 s. The limit is 10 s.
-- **Not fixed:** the duration of a connection does not tell a retransmission from a queue, and a fixed timeout of 3 s lets no handshake finish behind [a long queue](../recovery-load.md).
-- **Test:** `go test ./internal/testing/simulation -run TestSeeds -seeds 23193` showed it at 7f2535ce. Another commit can have another schedule.
+- **Found by:** simulation seeds 23193, 25306 and 79, in which a Go client refused reads 3 to 5 s after the last fault. No answer was wrong. Only the first was traced.
+- **Cause:** a lost packet or a delay made a connect take over 1.5 s. That extends the handshake's timeout to four times as long, for networks with [long queues](../recovery-load.md#dials).
+  The cache then lost power before it answered, and the client waited on the half-open connection for up to 10 s.
+- **Fix:** after the usual 3 s, the client opens and closes a further connection, at most once a second. If that takes under 250 ms, no queue explains the silence, and it dials again.
+- **Test:** `TestSilentHandshakeIsNotExtendedOnceConnectsArePrompt`.
+- **Cost:** those connects, while a handshake is overdue behind a long queue.

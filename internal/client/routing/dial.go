@@ -23,7 +23,7 @@ func ReportConnectDuration(ctx context.Context, duration time.Duration) {
 	}
 }
 
-// dial ends after wire.DialTimeout, or up to StartDialTimeout if its first round trip was slow.
+// dial ends after wire.DialTimeout, or up to StartDialTimeout while its round trips are slow.
 func (p *Peer) dial(ctx context.Context) (caller *wire.Caller, err error) {
 	var connectDuration atomic.Int64
 	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, connectDurationKey{}, &connectDuration))
@@ -40,11 +40,28 @@ func (p *Peer) dial(ctx context.Context) (caller *wire.Caller, err error) {
 	})
 	p.pool.sleepWithoutStalls(ctx, timeout)
 	if extension := min(dialRoundTripCount*time.Duration(connectDuration.Load()), StartDialTimeout) - timeout; extension > 0 {
-		p.pool.sleepWithoutStalls(ctx, extension)
+		p.waitWhileConnectsAreSlow(ctx, extension)
 	}
 	cancel(context.DeadlineExceeded)
 	handshake.Wait()
 	return caller, err
+}
+
+// waitWhileConnectsAreSlow ends before timeout if a further connect is prompt. No queue then explains the silence of the
+// handshake, whose node may have lost power.
+func (p *Peer) waitWhileConnectsAreSlow(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := p.pool.endpoint.Stalls.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		startedAt := time.Now()
+		if socket, err := p.pool.endpoint.Network.Dial(ctx, p.Address); err == nil {
+			_ = socket.Close()
+		}
+		if time.Since(startedAt) < maxRejectionLatency {
+			return
+		}
+		watch.Sleep(ctx, maxRedialDelay-time.Since(startedAt))
+	}
 }
 
 func (p *Pool) sleepWithoutStalls(ctx context.Context, duration time.Duration) {

@@ -130,6 +130,38 @@ func TestHandshakeBehindLongQueueIsNotDiscarded(t *testing.T) {
 	})
 }
 
+// halfOpenNetwork gives its first connect a delay, and a peer that never answers.
+type halfOpenNetwork struct {
+	*simnet.Host
+	hasDialed *atomic.Bool
+}
+
+func (n halfOpenNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if n.hasDialed.Swap(true) {
+		return n.Host.Dial(ctx, address)
+	}
+	time.Sleep(2 * time.Second)
+	routing.ReportConnectDuration(ctx, 2*time.Second)
+	socket, _ := net.Pipe()
+	return socket, nil
+}
+
+func TestSilentHandshakeIsNotExtendedOnceConnectsArePrompt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, node := simnet.New(), testenv.NewNode("node", topology.RoleReplica)
+		env := testenv.New(t, network.NewHost("node"), &topology.Map{Nodes: []topology.Node{node}}, "node", nil)
+		serving.RegisterReadService(env, nil, &fakeNode{})
+		testenv.Serve(t, env)
+		endpoint := &wire.Endpoint{Network: halfOpenNetwork{network.NewHost("client"), new(atomic.Bool)}}
+		pool := routing.NewPool(endpoint, wire.ServiceRead, clock.NewRuntime())
+		defer pool.Close()
+		peer := pool.GetPeer(node.NodeAddress)
+		require.Nil(t, peer.FindCaller())
+		time.Sleep(wire.DialTimeout + time.Second)
+		require.True(t, peer.IsConnected())
+	})
+}
+
 func TestDebtEndsAfterTimelyReplies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, readKey := startNodes(t)

@@ -64,20 +64,6 @@ type testMember struct {
 	process                 atomic.Pointer[testProcess]
 	// logSyncCount counts the syncs of the raft log's records.
 	logSyncCount atomic.Int64
-	// diskUsage, if set, is the result of GetDiskUsage.
-	diskUsage atomic.Pointer[vfs.DiskUsage]
-}
-
-type memberDisk struct {
-	vfs.FS
-	member *testMember
-}
-
-func (d memberDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	if usage := d.member.diskUsage.Load(); usage != nil {
-		return *usage, nil
-	}
-	return d.FS.GetDiskUsage(path)
 }
 
 type testProcess struct {
@@ -141,7 +127,7 @@ func (c *testCluster) tryStart(m *testMember) error {
 	}
 	env := &environment.Environment{
 		Self: self, Clock: clock.NewRuntime(), Endpoint: endpoint, Server: wire.NewServer(endpoint), Topology: cmp.Or(m.ownTopology, c.membership),
-		FileSystem: errorfs.Wrap(memberDisk{m.disk, m}, errorfs.InjectorFunc(m.injectDiskFault)), DataDirectory: "/",
+		FileSystem: errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.injectDiskFault)), DataDirectory: "/",
 		VolatileFileSystem: m.volatile, VolatileDirectory: "/", Logger: logger, Metrics: prometheus.NewRegistry(),
 	}
 	require.NoError(c.T, PrepareDirectory(env, env.FileSystem.PathBase(machinePath)))

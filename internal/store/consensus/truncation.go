@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"math"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -21,27 +20,15 @@ type truncationState struct {
 }
 
 // checkBacklog reports whether the committed entries that wait for the state machine, which no truncation can remove,
-// exceed both their quarter of the log and the spare disk space. The member then drops appends, and the leader keeps the
-// entries or sends a snapshot. It resumes only with room for all that the leader has in flight, because each resumption
-// repeats that.
+// fill their quarter of the log. The member then drops appends, and the leader keeps the entries or sends a snapshot. It
+// resumes only with room for all that the leader has in flight, because each resumption repeats that.
 func (n *Node) checkBacklog() (isFull bool) {
-	backlogBytes, maxBytes := n.log.CountBytes(n.applied.Index, n.writes.hardState.Commit), n.limits.maxRetainedBytes/4
+	maxBytes := n.limits.maxRetainedBytes / 4
 	if n.truncation.isBacklogFull {
-		backlogBytes += min(maxBytes/2, maxInflightBytes)
+		maxBytes -= min(maxBytes/2, maxInflightBytes)
 	}
-	n.truncation.isBacklogFull = backlogBytes > maxBytes && backlogBytes > n.computeSpareDiskBytes()
+	n.truncation.isBacklogFull = n.log.CountBytes(n.applied.Index, n.writes.hardState.Commit) > maxBytes
 	return n.truncation.isBacklogFull
-}
-
-// computeSpareDiskBytes returns the backlog that leaves room for a second copy of all other files, as a snapshot needs,
-// and at least a quarter of the disk. It is zero if the disk usage is unknown.
-func (n *Node) computeSpareDiskBytes() int64 {
-	usage, err := n.env.FileSystem.GetDiskUsage(n.env.DataDirectory)
-	if err != nil || usage.TotalBytes == 0 || usage.TotalBytes > math.MaxInt64 {
-		return 0
-	}
-	totalBytes, spaceBytes := int64(usage.TotalBytes), int64(usage.AvailBytes)+n.log.CountBytes(n.applied.Index, n.writes.hardState.Commit)
-	return spaceBytes - max(totalBytes/4, totalBytes-spaceBytes)
 }
 
 // tickTruncation bounds the log in three steps: sync the state machine, record the new base, and
