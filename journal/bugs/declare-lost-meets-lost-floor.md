@@ -15,7 +15,7 @@
   A read that waited or escalated then got `invalid_floor`, which ends a session, although it had no floor. An item now records that its floor was raised, and such a refusal becomes `unavailable`.
 - **Tests:** `TestDeclareLostRefusesOnlyLostFloors`, `TestReplicaWithTheNewEpochMeetsNoLostFloor`, `TestFloorBeforeAnEpochNeedsItsGap`, and one of each of the Python and TypeScript watches.
 - **Cost:** a few comparisons for each batch, and one for each key after an epoch. It needs cluster version 5. Floors from before an epoch are refused until the settings arrive. The leader reads one more row every 100 ms.
-- **What remains:** an old copy that has been served repeats lost indexes, which no gap can tell apart. An epoch that 681ca51c has started has no gap. A floor that has been raised since hides the lost one.
+- **What remains:** an old copy that has been served repeats lost indexes, which no gap can tell apart. An epoch that 681ca51c has started has no gap. A floor that [a caller has raised](restore-meets-floor-of-lost-commit.md) since hides the lost one.
 
 ## Review
 

@@ -31,3 +31,5 @@ A third model-labelled review read every row of the known issues' first section.
 | a fix is left, with no attempt | [ICU's order](glibc-collation-orders-spaces-differently.md), [a stored EUC mapping](multibyte-encoding-merges-keys.md), [a stored view with a float](float-arithmetic-is-decimal.md) |
 | the cause is unknown | [a page before a `TRUNCATE`](page-lacks-row-before-truncate.md) |
 | the argument holds | all others |
+
+Later changes narrowed the hidden floor, the label on PostgreSQL, ICU's order and the floats. Three designs for the EUC mapping were measured and dropped.

@@ -7,4 +7,4 @@
 - **Not tried:** a cursor `WITH HOLD` sends its rows after the locks are gone, but needs a commit, which ends a snapshot.
 - **Tried and reverted:** in 422214fd each connector kept a `DO` loop running in the server, which terminated its readers after 10 s in a send. An independent test (model-labelled) found it worse than the bug.
   A healthy load at 1 MB/s never ended, because the loop cannot see progress. The loop took the last connection of a role with a limit of 3. Beside a paused connector it blocked a smart shutdown.
-- **Test:** that commit has one, `TestPausedReadOverUnixSocketReleasesItsLock`.
+- **Test:** none. The reverted commit has one.

@@ -7,4 +7,4 @@
 - **Fix:** an unverified watermark of the stream gives no answer, to a read or a watch. The unverified age of a fill counts only while the stream's youngest watermark is verified.
 - **Test:** `TestCacheThatRestartsDuringAnOutageIsFreshOnlyWithItsSavedWatermark`, which had expected the label, and the script `history/degraded-label-omits-freeze`.
 - **Cost:** a cache that has never had a verified watermark escalates or refuses its degrade paths until a source outage ends.
-- **Later:** [a frozen replica](frozen-replica-labels-miss.md) could still label a miss, which remains on PostgreSQL.
+- **Later:** [a frozen replica](frozen-replica-labels-miss.md) could still label a miss, which remains for outdated tables, and on PostgreSQL before cluster version 5.

@@ -52,7 +52,7 @@ The following limits apply to one node or one connection.
 | all | a TLS handshake | 10 s | closed |
 
 The refusal of a connection on the Redis or node port is plaintext, so a TLS client reports a failed handshake.
-A cluster holds at most 1,000 credentials, and remembers the last 256 removed nodes and the last 256 revoked tokens. A change is refused if it takes the configuration, topology and credentials together past 48 MiB of JSON,
+A cluster holds at most 1,000 credentials, and remembers the last 2,048 removed nodes and the last 256 revoked tokens. A change is refused if it takes the configuration, topology and credentials together past 48 MiB of JSON,
 or 4 MiB compressed.
 
 A node divides its hard limit (`ulimit -Hn`), so the connection limits above can be lower. At a limit, a new connection replaces the oldest one that
