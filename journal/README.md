@@ -193,6 +193,7 @@ Add a line here for each new file. A test in `test/manual` fails without it.
 - [audit](audit.md): The independent, model-labelled audits and their finds.
 - [final-audit](final-audit.md): The runs after the bug fixes.
 - [release-audit](release-audit.md): The runs before the release after cd0fa5f.
+- [audit-after-681ca51c](audit-after-681ca51c.md): The runs before the release after 681ca51c.
 - [limits-without-a-fix](limits-without-a-fix.md): Which limits have two executions that a node cannot tell apart.
 - [bugs](bugs): One file for each bug, named like its script, with its cause, fix, test and cost.
 - [explicit-init-and-resume.diff](explicit-init-and-resume.diff): The changed set-up of the independent reproductions.

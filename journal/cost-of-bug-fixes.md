@@ -96,3 +96,14 @@ Each median is inside the earlier commit's range.
 | The fleet shape, fresh requests/s per server core | 13,953, 13,378, 14,877 | 13,292, 14,518, 13,428 | 0.96 |
 
 That median is inside the earlier commit's range. The Redis protocol, HTTP and the other clients were not timed.
+
+## From 681ca51c to e4a311e7
+
+These include the work on speed. Three runs of each commit alternated on an otherwise idle machine.
+
+| fresh requests/s per server core | 681ca51c | e4a311e7 | ratio of medians | p50 |
+| --- | --- | --- | --- | --- |
+| `scripts/measure-fleet-shape` | 13,772, 14,202, 14,568 | 14,242, 15,271, 14,980 | 1.05 | 0.8, then 1.1 ms |
+| `scripts/measure-mix FRESHPATH 100000 30000` | 21,003, 26,309, 24,729 | 23,872, 24,642, 24,458 | 0.99 | 2.2, then 2.3 ms |
+
+The ranges overlap on both loads. The Redis protocol, HTTP and the other clients were not timed.

@@ -6,5 +6,5 @@
 - **How it showed:** six `backup --allow-stale` commands were repeated during a `declare-lost`. The original cluster refused floor 6, and the restored one answered it with the older value. That repeated in 5 of 7 runs. One run without `--allow-stale` missed the interval.
 - **Cause:** `Header.Gaps` comes from the settings row alone.
 - **Fix:** if the rows are of an epoch that the settings omit, the backup lists every earlier index as lost. A refusal would prevent the last backup of a source that has failed again.
-- **Test:** `test/knownbugs/testdata/operator/backup-omits-epoch-gap/regression`.
+- **Test:** `test/knownbugs/testdata/operator/backup-omits-epoch-gap/regression`. Its first form could restore within the second by which an epoch is ahead of the clock, which `restore` refuses.
 - **Cost:** a cluster that is restored from such a backup also refuses the kept floors from before the epoch.

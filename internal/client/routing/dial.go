@@ -40,10 +40,16 @@ func (p *Peer) dial(ctx context.Context) (caller *wire.Caller, err error) {
 	})
 	p.pool.sleepWithoutStalls(ctx, timeout)
 	if extension := min(dialRoundTripCount*time.Duration(connectDuration.Load()), StartDialTimeout) - timeout; extension > 0 {
-		p.waitWhileConnectsAreSlow(ctx, extension)
+		if p.hasFailedExtension {
+			p.pool.sleepWithoutStalls(ctx, extension)
+		} else {
+			p.waitWhileConnectsAreSlow(ctx, extension)
+		}
+		p.hasFailedExtension = true
 	}
 	cancel(context.DeadlineExceeded)
 	handshake.Wait()
+	p.hasFailedExtension = p.hasFailedExtension && err != nil
 	return caller, err
 }
 

@@ -162,6 +162,36 @@ func TestSilentHandshakeIsNotExtendedOnceConnectsArePrompt(t *testing.T) {
 	})
 }
 
+// erraticNetwork ends every second connect at once.
+type erraticNetwork struct {
+	*simnet.Host
+	dialCount *atomic.Int64
+}
+
+func (n erraticNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if n.dialCount.Add(1)%2 == 0 {
+		return nil, net.ErrClosed
+	}
+	return queuedNetwork{n.Host}.Dial(ctx, address)
+}
+
+func TestPromptConnectsDoNotEndEverySlowHandshake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, node := simnet.New(), testenv.NewNode("node", topology.RoleReplica)
+		network.SetLinks([]string{"client", "node"}, func(_, _ string) simnet.Link { return simnet.Link{Delay: time.Second} })
+		env := testenv.New(t, network.NewHost("node"), &topology.Map{Nodes: []topology.Node{node}}, "node", nil)
+		serving.RegisterReadService(env, nil, &fakeNode{})
+		testenv.Serve(t, env)
+		endpoint := &wire.Endpoint{Network: erraticNetwork{network.NewHost("client"), new(atomic.Int64)}}
+		pool := routing.NewPool(endpoint, wire.ServiceRead, clock.NewRuntime())
+		defer pool.Close()
+		peer := pool.GetPeer(node.NodeAddress)
+		require.Nil(t, peer.FindCaller())
+		time.Sleep(routing.StartDialTimeout)
+		require.True(t, peer.IsConnected())
+	})
+}
+
 func TestDebtEndsAfterTimelyReplies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, readKey := startNodes(t)

@@ -32,6 +32,9 @@ type redialState struct {
 	region string
 	// isRedialed says that Pool.redialCount includes the Peer. It belongs to the goroutine of maintainConnection.
 	isRedialed bool
+	// hasFailedExtension says that an extended dial has failed since the last connection. Later ones get their whole
+	// extension, because a queue can let single connects pass. It belongs to the same goroutine.
+	hasFailedExtension bool
 }
 
 func newRedialState() redialState {
